@@ -30,6 +30,8 @@ pub enum Rule {
     EraseOnlyBesideThreeCopies,
     /// And only once each of those that has a marker has asked it for the block.
     AskBeforeErasing,
+    /// A drive that was dark when it passed that gate must pass it again.
+    AskAgainOnReturn,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +68,10 @@ pub enum Step {
     Erase {
         drive: usize,
     },
+    /// It passes the gate while it is dark, and hears of that later.
+    LetGo {
+        drive: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -91,6 +97,10 @@ pub struct State {
     drives: [Drive; DRIVES],
     counted: Set,
     has_witness: bool,
+    /// The drives that may erase themselves when they return, whatever has happened since.
+    released: Set,
+    /// A drive has been erased that had a block which all the counted copies knew that they lacked.
+    has_wasted_a_block: bool,
     saved: u8,
     rots: u8,
     /// The drives that the last write was saved on, less the times that it has gone bad since.
@@ -108,7 +118,7 @@ impl Erasure {
     }
 
     fn take(&self, state: &mut State, step: Step) -> Option<()> {
-        let State { drives, counted, has_witness, saved, rots, margin } = state;
+        let State { drives, counted, has_witness, released, saved, rots, margin, .. } = state;
         match step {
             Step::Write => {
                 require(*saved <= self.writes)?;
@@ -144,6 +154,7 @@ impl Erasure {
                 }
                 own.settled = *saved;
                 counted.put(drive, true);
+                released.put(drive, false);
                 *has_witness &= counted.len() < 3;
             }
             Step::Repair { drive, source } => {
@@ -161,12 +172,21 @@ impl Erasure {
                 drives[drive].asked = Set::default();
                 drives[drive].knows &= self.obeys(Rule::MarkersAreDurable);
             }
-            Step::Erase { drive } => {
+            Step::Erase { drive } | Step::LetGo { drive } => {
                 let needs = |it: usize| drives[it].knows && !drives[it].asked.has(drive);
                 require(!(counted.has(drive) || (drive == STANDBY && *has_witness)))?;
-                require(counted.len() >= 3 || !self.obeys(Rule::EraseOnlyBesideThreeCopies))?;
-                require(!counted.iter().any(needs) || !self.obeys(Rule::AskBeforeErasing))?;
-                drives[drive] = Drive::default();
+                if !released.has(drive) {
+                    require(counted.len() >= 3 || !self.obeys(Rule::EraseOnlyBesideThreeCopies))?;
+                    require(!counted.iter().any(needs) || !self.obeys(Rule::AskBeforeErasing))?;
+                }
+                let is_late = step == Step::LetGo { drive };
+                released.put(drive, is_late && !self.obeys(Rule::AskAgainOnReturn));
+                if !is_late {
+                    let lacks =
+                        |it: usize| drives[it].knows && drives[drive].proves(drives[it].version);
+                    state.has_wasted_a_block |= counted.iter().all(lacks);
+                    drives[drive] = Drive::default();
+                }
             }
         }
         // Nothing reads the rest, so forgetting it lets more states merge.
@@ -186,7 +206,16 @@ impl Model for Erasure {
         let whole = Drive { version: 1, settled: 1, ..Drive::default() };
         let drives =
             std::array::from_fn(|it| if counted.has(it) { whole } else { Drive::default() });
-        vec![State { drives, counted, has_witness: false, saved: 1, rots: 0, margin: 3 }]
+        vec![State {
+            drives,
+            counted,
+            has_witness: false,
+            released: Set::default(),
+            has_wasted_a_block: false,
+            saved: 1,
+            rots: 0,
+            margin: 3,
+        }]
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
@@ -194,6 +223,7 @@ impl Model for Erasure {
         steps.extend([Write, RelieveWitness]);
         for drive in 0..DRIVES {
             steps.extend([Drop { drive }, Rot { drive }, Restart { drive }, Erase { drive }]);
+            steps.extend((drive != STANDBY).then_some(LetGo { drive }));
             let pulls = |source| [Sync { drive, source }, Repair { drive, source }];
             steps.extend((0..DRIVES).flat_map(pulls));
         }
@@ -213,7 +243,7 @@ impl Model for Erasure {
             }),
             Property::always("only damage destroys a saved block", |_, state: &State| {
                 let is_good = |it: &Drive| !it.is_lost && it.version == state.saved;
-                state.margin <= 0 || state.drives.iter().any(is_good)
+                (state.margin <= 0 || state.drives.iter().any(is_good)) && !state.has_wasted_a_block
             }),
             Property::sometimes("every counted copy has lost the block", |_, state: &State| {
                 let is_lost = |drive: usize| state.drives[drive].is_lost;

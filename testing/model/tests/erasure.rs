@@ -32,3 +32,9 @@ fn fails_if_a_good_block_is_given_up() {
         assert_eq!(broken, Some("only damage destroys a saved block"), "{rule:?}");
     }
 }
+
+#[test]
+fn fails_if_a_drive_that_was_dark_relies_on_an_old_decision() {
+    let broken = violation_without(Some(Rule::AskAgainOnReturn));
+    assert_eq!(broken, Some("only damage destroys a saved block"));
+}

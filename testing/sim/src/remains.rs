@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{Content, DriveId, GroupId, ObjectKey, Version};
 use holdfast_drive::sim::Image;
-use holdfast_map::{COPIES, GroupRecord};
+use holdfast_map::GroupRecord;
 
 use crate::Failure;
 use crate::opened::Opened;
@@ -18,8 +18,6 @@ pub struct Remains {
     drives: Vec<(Image, Vec<u64>)>,
     harmed: BTreeSet<DriveId>,
     records: Vec<GroupRecord>,
-    /// The groups of which three drives have been harmed.
-    thrice_harmed: BTreeSet<GroupId>,
     /// What the drive that has just been destroyed held, of the groups that counted it.
     last_held: Vec<Write>,
 }
@@ -32,10 +30,7 @@ impl Remains {
         let remains = |slot: &Slot| (slot.drive.image().clone(), slot.drive.unreadable().collect());
         let drives = world.slots.iter().map(remains).collect();
         let (harmed, records) = (world.nemesis.harmed.clone(), world.auditor.records());
-        let groups = records.iter().map(|it| it.id);
-        let thrice_harmed =
-            groups.filter(|&it| world.excuses.harmed_drives_of(it) >= COPIES).collect();
-        Self { drives, harmed, records, thrice_harmed, last_held: Vec::new() }
+        Self { drives, harmed, records, last_held: Vec::new() }
     }
 
     /// A successor's marker names no write. What the destroyed drive held shows which one was lost.
@@ -60,12 +55,6 @@ impl Remains {
     fn is_revived(&self, drive: DriveId, group: GroupId) -> bool {
         let relies = |it: &GroupRecord| it.member(drive).is_some() || it.is_witness(drive);
         self.harmed.contains(&drive) && !self.records.iter().any(|it| it.id == group && relies(it))
-    }
-
-    /// A drive that was dark when its copy moved erases it on its return. The group had three others by then.
-    fn was_let_go(&self, drive: DriveId, group: GroupId) -> bool {
-        let lists = |it: &GroupRecord| it.id == group && it.lists(drive);
-        self.thrice_harmed.contains(&group) && !self.records.iter().any(lists)
     }
 
     /// Of the drives that can still be read.
@@ -110,7 +99,6 @@ impl World<'_> {
             is_lost(&write)
                 && drives.contains(&drive)
                 && !remains.is_revived(drive, group)
-                && !remains.was_let_go(drive, group)
                 && !self.excuses.given_up.contains(&(group, object.volume))
         };
         remains.writes(is_intact).into_iter().filter(was_needless).collect()

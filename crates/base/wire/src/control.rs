@@ -135,9 +135,11 @@ pub struct Enrolment {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orders {
-    /// Routes that changed, or that a report showed to be missing or behind. A copy is erased only
-    /// on seeing a newer route that leaves it out.
+    /// Routes that changed, or that a report showed to be missing or behind.
     pub routes: Vec<Route>,
+    /// Each lets a drive erase its copy of a group, if the route that leaves it out has this config.
+    /// Repeated while the copy is reported as [`CopyState::LetGo`], and the group can spare it.
+    pub releases: Vec<(DriveId, GroupId, u32)>,
     /// Deleted volumes, for the groups that the shard leads or has no room to catch up with.
     pub purges: Vec<(GroupId, Purge)>,
     /// For the groups that it leads. Repeated until `LayerTaskDone`.
@@ -301,6 +303,8 @@ pub struct CopyReport {
     pub needs: Vec<DriveId>,
     /// It has damaged blocks, and cannot ask the other copies for them at present.
     pub awaits_repair: bool,
+    /// It lacks some block, whether or not every drive has been asked for it.
+    pub is_damaged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -314,6 +318,10 @@ pub enum CopyState {
     /// It holds saved writes that an operator has had the group go on without. It takes no part in the
     /// group, and is neither overwritten nor erased, until an operator gives those up.
     LeftAlone,
+    /// The group no longer lists the drive, which keeps what it has until a manager releases it.
+    LetGo {
+        was_whole: bool,
+    },
     /// Between epochs, which normally takes milliseconds.
     Peering,
     Stalled(Stall),

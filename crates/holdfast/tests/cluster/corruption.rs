@@ -340,6 +340,34 @@ fn old_copies_are_kept_until_they_have_been_asked_for_a_lost_block() -> Result<(
     scene.cluster.finish()
 }
 
+/// The group had three sound copies when it let the drive go, and all of them have lost a block since.
+#[test]
+fn a_drive_that_was_let_go_while_dark_brings_back_a_block_that_was_lost_meanwhile() -> Result<()> {
+    const LOST: usize = 5 * MIB;
+    let options = vec!["--rebuild-grace=2s".to_owned()];
+    let mut scene = Scene::on(Cluster::up(Spec { servers_per_rack: 2, options, ..files() })?)?;
+    let mut dark = 0;
+    while !scene.holds(dark, LOST)? {
+        dark += 1;
+    }
+    let name = format!("server{}", dark + 1);
+    scene.cluster.kill(&[&name])?;
+    eventually("the drive to be let go", || {
+        let drives = scene.cluster.status()?.drives;
+        Ok(drives.iter().all(|it| it.server != name || it.groups == 0).then_some(()))
+    })?;
+    for drive in (0..6).filter(|&drive| drive != dark) {
+        scene.corrupt_if_held(drive, &[LOST])?;
+    }
+    scene.cluster.run("scrub")?;
+    scene.await_problem(&["has no good copy"])?;
+    scene.cluster.start(&[&name])?;
+    eventually("the repair", || Ok(scene.cluster.status()?.lost_blocks.is_empty().then_some(())))?;
+    scene.cluster.wait_healthy()?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
 /// A rack is out, so each block is on two copies and a witness. Each of them rots in other blocks.
 #[test]
 fn a_witness_repairs_its_blocks_and_reports_none_as_lost() -> Result<()> {

@@ -227,6 +227,7 @@ impl StandIn {
             head: Default::default(),
             needs: Vec::new(),
             awaits_repair: false,
+            is_damaged: false,
             state: match route.record.primary == drive {
                 _ if self.proposal(&route.record).is_some() => CopyState::Peering,
                 true => CopyState::Serving,

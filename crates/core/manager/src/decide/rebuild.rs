@@ -76,7 +76,10 @@ pub fn review<'a>(
         // The others could confirm a copy of etcd and go on. A member that was added meanwhile would
         // then have a history of its own, and leave a rebuild of the map in doubt.
         if *has_write_quorum.get_or_init(|| view.has_quorum(Quorum::Write)) {
-            add_member(view, &mut next, (&gone, &kept), placer);
+            match erasure::to_take_back(view, group) {
+                Some(member) => next.members.push(member),
+                None => _ = add_member(view, &mut next, (&gone, &kept), placer),
+            }
         }
         standbys.replace_silent(config, &mut next, group);
     }

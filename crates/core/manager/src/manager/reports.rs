@@ -6,13 +6,14 @@
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, LaneId, ShardId};
 use holdfast_wire::control::{
-    CopyState, DriveReport, DriveState, Headroom, Report, Stall, VolumeReport, VolumeState,
+    CopyReport, CopyState, DriveReport, DriveState, Headroom, Report, Stall, VolumeReport,
+    VolumeState,
 };
 
 use super::doubts::Evidence;
 use super::quotas::Topic;
 use super::{Job, Manager, PendingOrders};
-use crate::decide::{clones, layers};
+use crate::decide::{clones, erasure, layers};
 use crate::door::{self, Vetted};
 
 const PURGES_AT_ONCE: usize = 16;
@@ -38,12 +39,14 @@ impl Manager {
             }
             if is_behind
                 || !orders.routes.is_empty()
+                || !orders.releases.is_empty()
                 || !orders.announcements.is_empty()
                 || !orders.purges.is_empty()
                 || !orders.layer_tasks.is_empty()
             {
                 let pending = self.orders.entry(shard).or_default();
                 pending.routes.append(&mut orders.routes);
+                pending.releases.append(&mut orders.releases);
                 pending.announcements.append(&mut orders.announcements);
                 pending.purges.append(&mut orders.purges);
                 pending.layer_tasks.append(&mut orders.layer_tasks);
@@ -79,6 +82,15 @@ impl Manager {
                 self.begin(now, Job::Doubt(Evidence::Config(copy.group, known)));
                 continue;
             }
+            if let CopyState::LetGo { was_whole } = copy.state {
+                let group = self.map.groups.get(&copy.group);
+                match group.filter(|it| erasure::may_release(self.view(now), it, drive, was_whole))
+                {
+                    Some(group) => orders.releases.extend([(drive, group.id, group.config)]),
+                    None => self.upkeep.review(copy.group),
+                }
+                continue;
+            }
             // A group may be unable to serve until a delete has made room for its sync.
             if copy.state == CopyState::Serving
                 || (copy.state != CopyState::Following
@@ -108,7 +120,12 @@ impl Manager {
     ) -> impl Iterator<Item = GroupId> {
         let is_unknown =
             |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group).is_err();
+        let is_stranger = move |it: &CopyReport| {
+            matches!(it.state, CopyState::LetGo { .. })
+                && self.map.groups.get(&it.group).is_none_or(|group| !group.lists(drive))
+        };
         let old = report.copies.iter().filter(|it| it.route < self.map.summary(it.group).freshness);
+        let old = old.filter(move |it| !is_stranger(it));
         self.map.groups_listing(drive).filter(is_unknown).chain(old.map(|it| it.group))
     }
 

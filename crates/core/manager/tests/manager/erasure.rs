@@ -170,3 +170,56 @@ fn damage_that_awaits_its_repair_is_not_called_a_loss() {
     assert_eq!(status.drives_awaiting_repair, [world.servers[2].bays[0].drive]);
     assert_eq!(status.lost_blocks, []);
 }
+
+/// The first server is dark, and its copy of this group has been rebuilt elsewhere and unlisted.
+fn let_go_while_dark() -> (World, DriveId, GroupId) {
+    let mut world = World::healthy(4, 8, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let drive = world.servers[0].bays[0].drive;
+    let group = world.groups().into_iter().find(|it| it.member(drive).is_some()).unwrap().id;
+    world.servers[0].bays[0].kept.insert(group);
+    world.servers[0].up = false;
+    world.run(GRACE_S + 20);
+    assert!(!world.groups()[group.0 as usize].lists(drive));
+    (world, drive, group)
+}
+
+fn servers_counted_in(world: &World, group: GroupId) -> Vec<usize> {
+    let record = world.groups().remove(group.0 as usize);
+    (0..world.servers.len()).filter(|&it| record.counts(world.servers[it].bays[0].drive)).collect()
+}
+
+#[test]
+fn a_drive_that_was_let_go_while_dark_is_released_only_once_three_copies_serve() {
+    let (mut world, _, group) = let_go_while_dark();
+    let away = servers_counted_in(&world, group)[0];
+    world.servers[away].up = false;
+    world.run(5);
+    world.servers[0].up = true;
+    world.run(5);
+    assert!(world.servers[0].bays[0].kept.contains(&group));
+    world.servers[away].up = true;
+    world.run(5);
+    assert!(world.servers[0].bays[0].kept.is_empty());
+}
+
+#[test]
+fn a_drive_that_was_let_go_while_dark_is_taken_back_until_it_has_been_asked_for_a_lost_block() {
+    let (mut world, drive, group) = let_go_while_dark();
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    for server in servers_counted_in(&world, group) {
+        world.servers[server].bays[0].losses.push(Loss { group, volume, block: 3 });
+    }
+    world.run(3);
+    (world.servers[0].up, world.script.needs) = (true, vec![drive]);
+    world.script.slow_catch_up = true;
+    world.run(20);
+    assert!(world.servers[0].bays[0].kept.contains(&group));
+    assert!(world.groups()[group.0 as usize].member(drive).is_some());
+
+    // It lacks the block too, which must not get it taken back again and again.
+    world.script.needs.clear();
+    world.run(5);
+    assert!(world.servers[0].bays[0].kept.is_empty());
+    assert!(world.groups()[group.0 as usize].member(drive).is_none());
+}

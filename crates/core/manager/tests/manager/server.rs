@@ -37,6 +37,8 @@ pub struct Bay {
     pub losses: Vec<Loss>,
     pub disagreements: Vec<(VolumeId, u64)>,
     pub awaits_repair: bool,
+    /// Groups whose copies it keeps if they no longer list it, until a manager releases them.
+    pub kept: BTreeSet<GroupId>,
     pub full: bool,
     pub headroom: Headroom,
     pub blocks: u64,
@@ -91,6 +93,7 @@ impl Bay {
             losses: Vec::new(),
             disagreements: Vec::new(),
             awaits_repair: false,
+            kept: BTreeSet::new(),
             full: false,
             headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
@@ -168,6 +171,9 @@ impl Server {
                     announced.push((drive, bay.map_versions));
                 }
                 for bay in &mut self.bays {
+                    let is_released =
+                        |id| orders.releases.iter().any(|it| (it.0, it.1) == (bay.drive, id));
+                    bay.kept.retain(|&id| !is_released(id));
                     bay.losses.retain(|it| !orders.replaced_blocks.contains(&(it.group, it.block)));
                 }
                 let notes = |it: &&Bay| orders.must_note.contains(&it.drive) && it.notes_versions;
@@ -246,6 +252,21 @@ impl Server {
         let size = |route: &Route, bay: &Bay| {
             route.record.member(bay.drive).map_or(0, |_| script.size(route.record.id))
         };
+        let let_go = |bay: &Bay| {
+            let is_listed = |id| routes_of(bay).any(|route| route.record.id == id);
+            let report = |&group| CopyReport {
+                group,
+                route: (0, 0),
+                state: CopyState::LetGo { was_whole: true },
+                head: Default::default(),
+                blocks: 0,
+                stands_in: false,
+                needs: Vec::new(),
+                awaits_repair: false,
+                is_damaged: false,
+            };
+            Vec::from_iter(bay.kept.iter().filter(|&&id| !is_listed(id)).map(report))
+        };
         let describe = |(index, bay): (usize, &Bay)| DriveReport {
             slot: format!("slot{index}"),
             drive: Some(bay.drive),
@@ -264,11 +285,13 @@ impl Server {
                     head: Default::default(),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
+                    is_damaged: bay.losses.iter().any(|it| it.group == route.record.id),
                     state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
                         true if script.overruled_have_more => CopyState::LeftAlone,
                         _ => state(&route.record, bay.drive, working, script),
                     },
                 })
+                .chain(let_go(bay))
                 .collect(),
             scrubbed_round: self.scrub_round,
             map_versions: bay.map_versions,

@@ -40,7 +40,9 @@ fn a_copy_is_not_erased_on_the_word_of_a_fork() {
         .map(|(revision, writer)| MapVersion { revision, writer: WriterId(writer) });
     let mut copies_after = |latest: &[MapVersion], routes| {
         let versions = VersionVector { horizon: 0, latest: latest.to_vec(), groups: 1 };
-        let orders = FromManager::Orders(Orders { versions, routes, ..Orders::default() });
+        let releases = vec![(DriveId(1), GROUP, eviction().record.config)];
+        let orders =
+            FromManager::Orders(Orders { versions, routes, releases, ..Orders::default() });
         shard.handle_message(now, MANAGER, Message::FromManager(orders));
         run(&mut shard, &mut drives, &mut now);
         shard.report().drives[0].copies.len()

@@ -1,0 +1,23 @@
+# A drive that was let go while dark erased the last good copy of a block
+
+**How it showed.** In the simulator, which had an exemption for it. A drive goes dark, its copy is rebuilt elsewhere, and the record stops listing it. The three
+new copies then lose a block. The drive returns with that block, and erases it.
+
+**The cause.** [The gate](bug-returning-copies-erased-despite-lost-block.md) was asked when the record changed. The drive acted on that answer whenever it heard of it.
+
+**The fix.** A route that leaves a drive out only ends its roles. It erases the copy when a manager [releases](../docs/design/protocol.md#markers-and-erasure) it, which
+takes three serving copies that lack no block. If one lacks a block, the drive is made an uncounted member again. Repairs, catch-up and the gate then treat it as any old copy.
+
+**What would not do.**
+
+- Keeping every dark drive in the record. Most never return, and a record holds six members.
+- Letting the drive judge by the route. It shows how many copies are counted, but not their damage.
+- Asking the late question of every drive. If a block is really lost, the drive would be taken back and let go for ever. So a drive that was keeping up with the group is released with the change itself.
+
+**Tests.** The model of erasure fails without `AskAgainOnReturn`. `a_drive_that_was_let_go_while_dark_brings_back_a_block_that_was_lost_meanwhile` tells the story with real
+processes. The planted bugs are `dark-drive-erases-unreleased`, `release-ignores-the-copies`, `let-go-drive-is-not-asked` and `returned-drive-is-not-needed`. The simulator's exemption is gone.
+
+**The cost.** A returning drive keeps its old copies for one more report, or for as long as their groups are short of a copy. One that was never whole gives way if the drive is short of room.
+The wire protocol changed.
+
+**Its limits.** The gate knows only of damage that some read or scrub has met, as for any other erasure. While the drive is dark, status cannot know that it has the block.

@@ -161,6 +161,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [An old image blocked its own succession](bug-late-survivor-old-image-blocks-succession.md)
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
+- [A drive that was let go while dark erased the last good copy of a block](bug-let-go-drive-erases-the-last-copy.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)

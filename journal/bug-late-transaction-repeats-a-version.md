@@ -13,9 +13,7 @@ same place, so the first map could seem to have them. The horizon now lies 2^31 
 **Tests.** `old_maps::a_late_transaction_does_not_pass_for_the_lost_one_whose_revision_it_takes` and `map_rebuild::a_rebuilt_map_does_not_cover_the_changes_made_after_another_rebuild`.
 The planted bugs are `versions-are-not-counted` and `horizon-covers-another-rebuild`.
 
-**What is left.** The late transaction can land on its *own* earlier revision, if another program's keys take the place of other managers' changes that it had not seen.
-Only making every transaction depend on all before it would end that, and managers could then no longer fail groups over side by side.
-`known_bug_a_repeated_transaction_lands_on_its_own_revision` shows it.
+**What was left.** The late transaction could still land on its *own* earlier revision. That has [since been fixed](bug-repeated-transaction-lands-in-two-etcds.md).
 
 Drives that were reported as failed can also work again, and confirm an old map: `known_bug_drives_that_had_failed_return_and_confirm_an_old_map`. The fix is to wait for
 failed drives until an operator gives them up. It was not tried, since a group that has lost two drives would then always need an operator in a small cluster.

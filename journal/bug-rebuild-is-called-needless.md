@@ -16,6 +16,5 @@ that the map was current. The guide told the operator to empty etcd by hand.
 **A smaller fix beside it.** A delete said that it was waiting to be saved, when all its groups but a stalled one had erased the volume. Those groups now count as
 having saved it: `intents::a_delete_that_enough_gaps_prove_does_not_wait_for_a_stalled_group`, with the planted bug `gaps-save-no-delete`.
 
-**The review** found that the warning had no way out, so it now names the drives and ends with their removal. It also found a limit, which the guide states. The first
-rebuild saves every record again, so once a volume's groups serve, its older record outranks the one that returns. The test keeps them stalled,
-and `known_bug_a_newer_record_that_returns_loses_to_the_rebuilt_one` shows the other case.
+**The review** found that the warning had no way out, so it now names the drives and ends with their removal. It also found that the first
+rebuild's record outranked the one that returned, which has [since been fixed](bug-returning-record-loses-to-the-rebuilt-one.md).

@@ -5,7 +5,8 @@
 //! random id, and a map remembers the last revision at which each writer changed it.
 //!
 //! Invariant: a writer only ever writes to an etcd that has its earlier changes, and the changes
-//! that its manager had seen. So a map that contains a version has all that led up to it.
+//! that its manager had seen. And no version is sent to etcd twice, so it cannot land in two of them.
+//! So a map that contains a version has all that led up to it.
 
 use std::fmt;
 
@@ -20,6 +21,22 @@ pub struct WriterId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl WriterId {
     const ONE_TRANSACTION: u64 = 1 << 48;
+    const SPARE: u64 = 1 << 47;
+
+    /// One that has made no transaction, and is nobody's spare.
+    pub fn drawn(entropy: u64) -> Self {
+        Self(entropy % Self::SPARE)
+    }
+
+    /// Signs this writer's transaction when that is sent again, and counts the attempts instead. At
+    /// most one of those lands in any etcd, so none of a spare's versions follows another.
+    pub fn spare(self, attempt: u16) -> Self {
+        Self(self.without_count().0 | Self::SPARE | (u64::from(attempt) * Self::ONE_TRANSACTION))
+    }
+
+    fn can_follow(self, earlier: Self) -> bool {
+        self.without_count() == earlier.without_count() && self.0 & Self::SPARE == 0
+    }
 
     pub fn without_count(self) -> Self {
         Self(self.0 % Self::ONE_TRANSACTION)
@@ -58,8 +75,8 @@ pub struct VersionVector {
 impl VersionVector {
     pub fn contains(&self, version: MapVersion) -> bool {
         let follows = |it: &MapVersion| {
-            let is_same_writer = it.writer.without_count() == version.writer.without_count();
-            *it == version || (is_same_writer && it.revision > version.revision)
+            *it == version
+                || (it.writer.can_follow(version.writer) && it.revision > version.revision)
         };
         version.revision <= self.horizon || self.latest.iter().any(follows)
     }

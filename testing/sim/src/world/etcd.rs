@@ -123,7 +123,13 @@ impl World<'_> {
     pub(super) fn ask_etcd(&mut self, pid: Pid, request: Request) {
         let client = (pid, self.processes[pid].life);
         let due = self.now + self.etcd_latency();
-        self.convey(due, || Event::Request(client, request.clone()));
+        self.convey(due, |is_repeat| {
+            let mut request = request.clone();
+            if let Request::Transact { swaps, .. } = &mut request {
+                *swaps = etcd::attempt(swaps, is_repeat.into());
+            }
+            Event::Request(client, request)
+        });
     }
 
     fn answer(&mut self, client: Client, event: etcd::Event) {
@@ -131,7 +137,7 @@ impl World<'_> {
         let last = self.etcd.last_answer.entry(client.0).or_default();
         *last = due.max(*last);
         let due = *last;
-        self.convey(due, || Event::Answer(client, event.clone()));
+        self.convey(due, |_| Event::Answer(client, event.clone()));
     }
 
     fn etcd_latency(&mut self) -> Duration {
@@ -139,16 +145,19 @@ impl World<'_> {
         self.dice.span(most / 8, most / 2)
     }
 
-    fn convey(&mut self, due: Time, event: impl Fn() -> Event) {
-        if self.dice.chance(self.etcd.mischief) {
+    fn convey(&mut self, due: Time, event: impl Fn(bool) -> Event) {
+        // Either may be the one that was sent first.
+        let is_repeated = self.dice.chance(self.etcd.mischief);
+        let is_first_late = is_repeated && self.events.is_multiple_of(2);
+        if is_repeated {
             self.tally.add("etcd", "late-or-repeated", 1);
             let delay = self.dice.span(millis(1), millis(5000));
-            self.after(delay, super::Event::Etcd(event()));
+            self.after(delay, super::Event::Etcd(event(!is_first_late)));
         }
         if self.dice.chance(self.etcd.mischief) {
             self.tally.add("etcd", "lost", 1);
         } else {
-            self.event_queue.push(due, super::Event::Etcd(event()));
+            self.event_queue.push(due, super::Event::Etcd(event(is_first_late)));
         }
     }
 

@@ -99,8 +99,8 @@ impl<'a> Creation<'a> {
             cache: new.cache,
             limits: new.limits,
         };
-        let (history, visits) = (History::default(), Visits::default());
-        Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history, visits })
+        let (history, visits, doubts) = (History::default(), Visits::default(), Vec::new());
+        Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history, visits, doubts })
     }
 
     pub fn into_edit(self) -> Edit {

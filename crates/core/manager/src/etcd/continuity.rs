@@ -1,7 +1,8 @@
 //! Makes sure that the etcd which answers today has the map that answered yesterday.
 //!
 //! Invariant: a transaction changes nothing in an etcd that lacks the mirror's last changes. And once
-//! this manager has acted on a version, or has been shown one, it accepts no map without it.
+//! this manager has acted on a version, or has been shown one, it accepts no map without it. Each
+//! attempt at a transaction has a version of its own, and at most one of them lands in any etcd.
 
 use holdfast_map::{MapVersion, WriterId};
 
@@ -16,7 +17,7 @@ const RECENT_WRITERS: usize = 64;
 pub struct Continuity {
     /// It starts at random, so no two managers' writers ever meet.
     last_writer: WriterId,
-    /// Those whose last transaction the mirror has seen the end of. Any other is never used again.
+    /// Those whose last transaction the mirror has seen land. Any other is never used again.
     idle_writers: Vec<WriterId>,
     /// The newest version that this manager has served.
     acted_on: Option<MapVersion>,
@@ -40,7 +41,7 @@ impl Continuity {
     }
 
     /// Adds a writer's record to a transaction, and makes all of it depend on that writer's last
-    /// change. So a repeat of the transaction does nothing.
+    /// change, and on its spare being unused. So of its [`attempt`]s only one does anything.
     pub fn sign(&mut self, mirror: &Mirror, swaps: &mut Vec<Swap>) -> WriterId {
         let is_recent = |writer| {
             mirror
@@ -52,22 +53,25 @@ impl Continuity {
         self.idle_writers.retain(|&writer| is_recent(writer));
         let writer = self.idle_writers.pop().unwrap_or_else(|| {
             self.last_writer.0 = self.last_writer.0.wrapping_add(1);
-            self.last_writer.without_count()
+            WriterId::drawn(self.last_writer.0)
         });
         let (before, counted) = mirror
             .versions
             .of(writer)
             .map_or((0, writer), |it| (it.revision, it.writer.counting_one_more()));
         let (key, last) = (Key::Writer(writer).to_string(), in_etcd(mirror, before));
-        let value = Some(Record::Writer(counted, before).encode());
-        swaps.push(Swap { guards: Vec::new(), writes: vec![Change { key: key.clone(), value }] });
-        swaps.iter_mut().for_each(|swap| swap.guards.push((key.clone(), last)));
-        writer
+        let guards = [(key, last), (Key::of_writer(writer.spare(0)).to_string(), 0)];
+        swaps.push(Swap { guards: Vec::new(), writes: Record::Writer(counted, before).entries() });
+        swaps.iter_mut().for_each(|swap| swap.guards.extend(guards.clone()));
+        counted
     }
 
-    /// The mirror must have reached the end of the writer's transaction.
-    pub fn reuse(&mut self, writer: WriterId) {
-        self.idle_writers.push(writer);
+    /// The transaction that `sign` gave this for has ended. Unless the mirror has its first attempt,
+    /// that may have landed in another etcd, and the writer's next change would seem to follow it.
+    pub fn reuse(&mut self, mirror: &Mirror, counted: WriterId) {
+        if mirror.versions.of(counted).is_some_and(|last| last.writer == counted) {
+            self.idle_writers.push(counted.without_count());
+        }
     }
 
     /// Takes what a load has read. The mirror is updated if that is plainly a later state of the same
@@ -119,6 +123,21 @@ impl Continuity {
         let lost = self.acted_on.filter(|&seen| !found.versions.contains(seen));
         lost.map_or(Ok(()), |seen| Err(Refusal::OldMap { seen, by: "this manager".to_owned() }))
     }
+}
+
+/// What to send when a transaction is tried for the `number`th time, counting from 0.
+///
+/// The very same swaps could land in two etcds, as before and after a restore. Those would then share
+/// a version, although other managers' changes had come before it in only one of them.
+pub fn attempt(swaps: &[Swap], number: u16) -> Vec<Swap> {
+    let mut swaps = swaps.to_vec();
+    if let Some(Swap { writes, .. }) = swaps.last_mut().filter(|_| number > 0)
+        && let [Change { key, .. }] = &writes[..]
+        && let Some(Key::Writer(writer)) = Key::parse(key).filter(|_| writes[0].value.is_some())
+    {
+        *writes = Record::Writer(writer.spare(number), 0).entries();
+    }
+    swaps
 }
 
 /// What every transaction requires of the etcd that gets it.

@@ -1,14 +1,15 @@
 //! What a manager needs from etcd, and no more.
 //!
 //! Invariant: a manager is never told whether a swap took effect. It is told a revision, waits
-//! until its mirror has reached it, and looks. So a transaction may be lost, applied late or
-//! applied twice, and the runtime may send it to several members at once.
+//! until its mirror has reached it, and looks. So a transaction may be lost or applied late.
+//! The runtime may also try it again, or at several members at once, but sends each [`attempt`] once.
 
 mod continuity;
 mod session;
 
 use serde::{Deserialize, Serialize};
 
+pub use continuity::attempt;
 pub(crate) use continuity::revision_base;
 pub(crate) use session::{Priority, Session};
 

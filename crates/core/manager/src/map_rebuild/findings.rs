@@ -111,11 +111,7 @@ impl Recovered {
             doubts
                 .push(format!("Every copy of the catalog of {} is damaged.", names(&self.damaged)));
         }
-        let is_unread =
-            |group: &&GroupId| self.doubtful.contains(group) || self.damaged.contains(group);
-        let is_unsure =
-            |groups: &[GroupId]| groups.iter().filter(is_unread).count() >= quorum(groups.len());
-        let unsure = self.volumes().filter(|volume| is_unsure(&volume.spec.groups));
+        let unsure = self.volumes().filter(|volume| self.may_lack_a_change(&volume.spec.groups));
         let unsure: Vec<_> = unsure.map(|volume| &volume.spec.name).collect();
         if !unsure.is_empty() {
             doubts.push(format!("A later change to {} may be missing.", some("volume", &unsure)));

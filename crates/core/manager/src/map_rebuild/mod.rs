@@ -8,6 +8,7 @@
 //! | `survey` | Asks the drives, and collects what they hold |
 //! | `groups` | Finds each group's record, and judges whether a later one could exist |
 //! | `recovery` | Turns the catalogs' entries into a whole map |
+//! | `returns` | Takes in a record that an earlier rebuild missed |
 //! | `findings` | Says what was found, for the operator |
 //! | `refill` | Writes the map to etcd |
 
@@ -16,6 +17,7 @@ mod groups;
 mod histories;
 mod recovery;
 mod refill;
+mod returns;
 mod survey;
 
 pub use recovery::{Recovered, UNKNOWN_SHARD};

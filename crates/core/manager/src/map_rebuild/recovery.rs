@@ -16,6 +16,7 @@ use holdfast_wire::peer::Holder;
 
 use super::findings::shortened;
 use super::groups::{FoundGroup, FoundGroups};
+use super::returns;
 use super::survey::Survey;
 use crate::LONGEST_NAME;
 use crate::decide::{layers, volumes};
@@ -23,8 +24,8 @@ use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, Notices, PurgeRecord, Record,
-    Scope, VolumeRecord, find_unsound, read_entry,
+    DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, Notices, PurgeRecord,
+    REBUILD_MARGIN, Record, Scope, SnapshotId, VolumeRecord, find_unsound, quorum, read_entry,
 };
 
 /// More than can have been committed to etcd without any drive noting them.
@@ -37,8 +38,8 @@ pub const UNKNOWN_SHARD: ShardId = ShardId { server: ServerId(0), index: 0 };
 
 pub struct Recovered {
     pub(super) records: BTreeMap<Key, Record>,
-    /// Each volume's entries that are older than its newest, newest first.
-    older: BTreeMap<VolumeId, Vec<Entry>>,
+    /// Each volume's entries, newest first.
+    entries: BTreeMap<VolumeId, Vec<Entry>>,
     pub(super) found: FoundGroups,
     pub(super) heard: BTreeSet<DriveId>,
     /// Groups whose record may be out of date, or of which no copy was found.
@@ -58,7 +59,7 @@ impl Recovered {
     pub fn new(view: View, survey: &mut Survey) -> Self {
         let mut it = Self {
             records: BTreeMap::new(),
-            older: BTreeMap::new(),
+            entries: BTreeMap::new(),
             found: FoundGroups::default(),
             heard: survey.drives.keys().copied().collect(),
             doubtful: BTreeSet::new(),
@@ -74,6 +75,7 @@ impl Recovered {
         it.found = FoundGroups::new(&survey.drives, &old_images, &electorate);
         it.take_volumes(survey);
         it.take_groups(view);
+        it.note_doubtful_volumes();
         it.take_electorate();
         it.drop_stray_notices();
         it.note_unsurveyed_drives();
@@ -167,12 +169,12 @@ impl Recovered {
     }
 
     fn take_entries(&mut self, survey: &mut Survey) {
-        for (subject, mut entries) in std::mem::take(&mut survey.entries) {
-            let entry = entries.remove(0);
+        for (subject, entries) in std::mem::take(&mut survey.entries) {
+            let entry = entries[0].clone();
             self.highest_revision = self.highest_revision.max(entry.version);
             if let Subject::Volume(id) = subject {
                 self.last_volume = self.last_volume.max(id);
-                self.older.insert(id, entries);
+                self.entries.insert(id, entries);
             }
             match read_entry(&entry) {
                 Some(records) => records.into_iter().for_each(|record| self.put(record)),
@@ -206,6 +208,7 @@ impl Recovered {
     fn take_volumes(&mut self, survey: &Survey) {
         let fences = Fences::new(survey);
         self.last_volume = self.last_volume.max(fences.highest_id);
+        let cloned = self.cloned_snapshots();
         let is_of_a_volume =
             |key: &Key, _: &mut Record| matches!(key, Key::Volume(_) | Key::Purge(_));
         let found: Vec<_> = self.records.extract_if(.., is_of_a_volume).map(|it| it.1).collect();
@@ -215,7 +218,7 @@ impl Recovered {
             let (id, mut purge) = match record {
                 Record::Volume(volume) if !fences.is_deleted(&volume) => {
                     orphans.remove(&volume.spec.id);
-                    self.take_volume(*volume, &fences, &mut names);
+                    self.take_volume(*volume, &fences, &cloned, &mut names);
                     continue;
                 }
                 Record::Volume(volume) => (volume.spec.id, PurgeRecord::of(&volume)),
@@ -229,8 +232,7 @@ impl Recovered {
             }
         }
         // A clone's entry may have been saved, and not its parent's that came with it.
-        let parents: BTreeSet<_> = self.volumes().flat_map(|it| it.history.parent_ids()).collect();
-        for (id, top) in parents {
+        for (id, top) in self.cloned_snapshots() {
             if let Some(Record::Volume(parent)) = self.records.get_mut(&Key::Volume(id)) {
                 parent.history.snapshots.iter_mut().for_each(|it| it.was_cloned |= it.top() == top);
             }
@@ -242,6 +244,29 @@ impl Recovered {
         self.losses.extend(orphans.into_keys().map(|id| {
             format!("No record of volume {id} was found, so its data is left unused on the drives.")
         }));
+    }
+
+    fn cloned_snapshots(&self) -> BTreeSet<SnapshotId> {
+        self.volumes().flat_map(|it| it.history.parent_ids()).collect()
+    }
+
+    /// Whether a change can have been saved in only those of these groups that could not be read.
+    pub(super) fn may_lack_a_change(&self, groups: &[GroupId]) -> bool {
+        let is_unread = |it: &&GroupId| self.doubtful.contains(it) || self.damaged.contains(it);
+        groups.iter().filter(is_unread).count() >= quorum(groups.len())
+    }
+
+    fn note_doubtful_volumes(&mut self) {
+        let before = self.highest_revision.saturating_add(REBUILD_MARGIN);
+        let mut records = std::mem::take(&mut self.records);
+        for record in records.values_mut() {
+            let Record::Volume(volume) = record else { continue };
+            match self.may_lack_a_change(&volume.spec.groups) {
+                true => returns::doubt(volume, self.entries[&volume.spec.id][0].version, before),
+                false => volume.doubts.clear(),
+            }
+        }
+        self.records = records;
     }
 
     fn may_lack_entries(&self) -> bool {
@@ -262,12 +287,21 @@ impl Recovered {
         &mut self,
         mut volume: VolumeRecord,
         fences: &Fences,
+        cloned: &BTreeSet<SnapshotId>,
         names: &mut BTreeSet<String>,
     ) {
         let (id, name) = (volume.spec.id, volume.spec.name.clone());
+        let fits = |it: &VolumeRecord| fences.live.get(&id).is_none_or(|at| !at.is_beyond(it));
         let exports = volume.history.exports().map(|(_, export, _)| export);
         self.last_volume = exports.fold(self.last_volume, VolumeId::max);
-        let fits = |it: &VolumeRecord| fences.live.get(&id).is_none_or(|at| !at.is_beyond(it));
+        if !returns::take_missed(&mut volume, &self.entries[&id][1..], cloned, fits)
+            && fits(&volume)
+        {
+            self.losses.push(format!(
+                "Volume {name} ({id}) has changes that an earlier rebuild missed, but may have been \
+                 used since. Of those changes only its size is kept. Order the others again."
+            ));
+        }
         if !fits(&volume) {
             // Versions from two maps say nothing about which of them the guest's data followed.
             let Some(older) = self.older_records(id).find(fits) else {
@@ -301,11 +335,7 @@ impl Recovered {
     }
 
     fn older_records(&self, id: VolumeId) -> impl Iterator<Item = VolumeRecord> {
-        let records = self.older.get(&id).into_iter().flatten().filter_map(read_entry).flatten();
-        records.filter_map(|record| match record {
-            Record::Volume(volume) => Some(*volume),
-            _ => None,
-        })
+        self.entries[&id].iter().skip(1).filter_map(returns::volume_in)
     }
 
     /// Those that may hold a group of which no copy was found: all that have not answered, unless

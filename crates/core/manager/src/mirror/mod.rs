@@ -37,8 +37,8 @@ pub use intents::{Intent, Locked, Parcel, SAVED_IN, quorum, read_entry};
 pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
-    Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
-    TenureRecord, UNFINISHED, VolumeRecord,
+    Attachment, Doubt, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record,
+    Saving, TenureRecord, UNFINISHED, VolumeRecord,
 };
 pub use soundness::{MOST_COUNTED, MOST_GROUPS, find_unsound};
 pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};

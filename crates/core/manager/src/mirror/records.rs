@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::{Electorate, History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 9;
+pub const FORMAT: u8 = 10;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 
@@ -131,6 +131,18 @@ pub struct VolumeRecord {
     pub attachment: Option<Attachment>,
     pub history: History,
     pub visits: Visits,
+    /// Of the rebuilds of the map that could not read enough of its groups, the latest first.
+    pub doubts: Vec<Doubt>,
+}
+
+/// Drives that a rebuild went on without may have a later entry of the volume than it found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// That entry's version would lie between these two.
+    pub after: u64,
+    pub before: u64,
+    /// Of the record that was found. It shows whether the volume has been changed since.
+    pub digest: u64,
 }
 
 /// What is left of a deleted volume.

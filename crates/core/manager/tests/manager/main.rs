@@ -18,6 +18,8 @@ mod map;
 mod map_rebuild;
 mod old_maps;
 mod rebuild;
+mod repeats;
+mod returns;
 mod room;
 mod scale;
 mod server;

@@ -743,8 +743,7 @@ fn size_after_a_second_rebuild(groups_save_meanwhile: bool) -> u64 {
 
 /// The first rebuild saves the older record again, with a version above that of the one that returns.
 #[test]
-#[should_panic(expected = "a resize that succeeded is undone")]
-fn known_bug_a_newer_record_that_returns_loses_to_the_rebuilt_one() {
+fn a_newer_record_that_returns_wins_over_the_rebuilt_one() {
     assert_eq!(size_after_a_second_rebuild(false), 2 * SIZE);
     assert!(size_after_a_second_rebuild(true) == 2 * SIZE, "a resize that succeeded is undone");
 }

@@ -89,7 +89,7 @@ impl ManagerNode {
                 etcd::Request::Transact { id, swaps, .. } => {
                     // The runtime may send it to two members.
                     etcd.transact(&swaps);
-                    etcd.transact(&swaps);
+                    etcd.transact(&etcd::attempt(&swaps, 1));
                     let lost = self.answers_lost > 0 && !swaps.is_empty();
                     self.answers_lost -= u32::from(lost);
                     let revision = etcd.revision();

@@ -1,7 +1,7 @@
 //! The real etcd, behind the core's requests and events.
 //!
 //! Invariant: nothing waits to find out that a member is dead. A transaction that is slow goes to
-//! the next member as well, which the core allows, and every member is watched at once.
+//! the next member as well, as another [`attempt`], and every member is watched at once.
 
 mod compaction;
 mod pages;
@@ -17,7 +17,7 @@ use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, Identity, KeyValue,
     KvClient, ResponseHeader, TlsOptions, Txn, TxnOp, WatchClient, WatchOptions,
 };
-use holdfast_manager::etcd::{Change, Entry, Event, Request, Revision, Swap};
+use holdfast_manager::etcd::{Change, Entry, Event, Request, Revision, Swap, attempt};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
@@ -32,7 +32,7 @@ use crate::EtcdAccess;
 /// What was forwarded to a leader that has just died is lost without an error, so asking again is
 /// the only way to meet the new leader promptly.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(60);
-const MOST_ATTEMPTS: usize = 7;
+const MOST_ATTEMPTS: u16 = 7;
 const TRANSACTION_LIFE: Duration = Duration::from_secs(6);
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 const REWATCH_AFTER: Duration = Duration::from_millis(200);
@@ -98,7 +98,7 @@ impl Etcd {
             }
             Request::Transact { id, requires, swaps } => {
                 self.runtime.spawn(async move {
-                    let answer = cluster.transact(transaction(requires, swaps)).await;
+                    let answer = cluster.transact(&requires, &swaps).await;
                     let event =
                         answer.map(|Answer { revision, was_applied, .. }| match was_applied {
                             true => Event::Done { id, revision },
@@ -117,14 +117,19 @@ impl Cluster {
     }
 
     /// The first answer that any member gives.
-    async fn transact(&self, txn: Txn) -> Option<Answer<'_>> {
+    async fn transact(
+        &self,
+        requires: &[(String, Revision)],
+        swaps: &[Swap],
+    ) -> Option<Answer<'_>> {
         let first = self.favourite.load(Relaxed);
         let mut attempts = JoinSet::new();
-        for attempt in 0..MOST_ATTEMPTS {
-            let index = (first + attempt) % self.members.len();
-            let (mut kv, txn) = (self.members[index].kv.clone(), txn.clone());
+        for number in 0..MOST_ATTEMPTS {
+            let index = (first + usize::from(number)) % self.members.len();
+            let mut kv = self.members[index].kv.clone();
+            let txn = transaction(requires.to_vec(), attempt(swaps, number));
             attempts.spawn(async move { (index, kv.txn(txn).await) });
-            let last = attempt + 1 == MOST_ATTEMPTS;
+            let last = number + 1 == MOST_ATTEMPTS;
             let patience = if last { TRANSACTION_LIFE } else { ASK_AGAIN_AFTER };
             while let Ok(Some(Ok((index, answer)))) = timeout(patience, attempts.join_next()).await
             {
@@ -172,8 +177,7 @@ impl Cluster {
     async fn snapshot(&self, id: u64) -> Option<(Revision, Vec<Entry>)> {
         // If the members have forked and this side's map is refused, the next load tries another.
         self.favourite.fetch_add(1, Relaxed);
-        let Answer { member, revision, .. } =
-            self.transact(transaction(Vec::new(), Vec::new())).await?;
+        let Answer { member, revision, .. } = self.transact(&[], &[]).await?;
         let (mut pages, mut entries, mut bytes) =
             (Pages::new(member.kv.clone(), revision), Vec::new(), 0);
         self.tell(Event::Loading { id, bytes }).await;

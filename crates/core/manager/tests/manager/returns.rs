@@ -1,0 +1,151 @@
+//! Drives that `map rebuild --accept-missing` went on without return with a later record of a volume.
+
+use holdfast_block::GroupId;
+use holdfast_manager::api::{
+    MapRebuildState as State, RebuildMap, Request, SnapshotName, VolumeInfo,
+};
+use holdfast_map::GroupRecord;
+use holdfast_wire::catalog::{Entry, Subject};
+
+use crate::intents::snapshot;
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
+use crate::old_maps::set_up;
+use crate::snapshots::{clone, run};
+use crate::volumes::{attach, start};
+use crate::world::{World, assert_says, create};
+
+const SIZE: u64 = 1 << 30;
+const ACCEPT: RebuildMap = RebuildMap { accept_missing: true, ..APPLY };
+/// Of seven servers, so the others are a read quorum.
+const AWAY: u64 = 3;
+
+fn resize() -> Request {
+    Request::Resize { name: "db".into(), size_bytes: 2 * SIZE }
+}
+
+fn first() -> SnapshotName {
+    SnapshotName { volume: "db".into(), name: "first".into() }
+}
+
+fn show(world: &mut World) -> VolumeInfo {
+    world.volume(0, Request::Show { name: "db".into() })
+}
+
+/// Only groups that have two copies on the servers that are away have the `missed` changes. The map is
+/// rebuilt without them, and the other groups serve. Gives what the stalled groups have.
+fn rebuilt_without<const A: usize, const B: usize>(
+    found: [Request; A],
+    missed: [Request; B],
+) -> (World, Vec<(GroupId, Entry)>) {
+    let mut world = World::healthy(7, 7, 1);
+    start(&mut world, 0, "a", 1);
+    let volume = world.volume(0, create("db", SIZE, 1));
+    let is_stalled = |it: &GroupRecord| it.counted().filter(|it| it.0 < AWAY * 256).count() > 1;
+    let (stalled, serving): (Vec<_>, _) = world.groups().into_iter().partition(is_stalled);
+    world.catalogs.deaf_groups = stalled.iter().map(|it| it.id).collect();
+    run(&mut world, found);
+    let stalled = std::mem::replace(
+        &mut world.catalogs.deaf_groups,
+        serving.iter().map(|it| it.id).collect(),
+    );
+    let old_entries = world.catalogs.entries.clone();
+    run(&mut world, missed);
+    lose_etcd_and_managers(&mut world);
+    let entries = std::mem::replace(&mut world.catalogs.entries, old_entries).into_iter();
+    let away = entries.filter(|(key, _)| stalled.contains(&key.0));
+    let away = away.filter(|(key, _)| key.1 == Subject::Volume(volume.id));
+    let away = away.map(|(key, entry)| (key.0, entry)).collect();
+
+    world.catalogs.deaf_groups = stalled;
+    set_up(&mut world, |server| server as u64 >= AWAY);
+    assert_eq!(rebuild(&mut world, 0, ACCEPT).state, State::Done);
+    world.run(10);
+    assert_eq!(show(&mut world).size_bytes, SIZE);
+    (world, away)
+}
+
+/// The drives return, and the rebuild is done again. Gives what it could not recover.
+fn bring_back(world: &mut World, away: Vec<(GroupId, Entry)>) -> Vec<String> {
+    world.catalogs.entries.extend(away.into_iter().map(|(group, it)| ((group, it.subject), it)));
+    world.catalogs.deaf_groups.clear();
+    set_up(world, |_| true);
+    world.run(10);
+    assert_says(&world.status(0), "Run `holdfast map rebuild` again");
+    let done = rebuild(world, 0, APPLY);
+    assert_eq!(done.state, State::Done);
+    world.run_until_healthy(20);
+    done.findings.unwrap().unrecoverable
+}
+
+#[test]
+fn a_missed_change_comes_back_although_the_older_record_was_saved_again() {
+    let (mut world, away) = rebuilt_without([], [resize(), snapshot("first")]);
+    let (_, missed) = &away[0];
+    let mut saved = world.catalogs.entries.values().filter(|it| it.subject == missed.subject);
+    assert!(saved.any(|it| it.version > 1 << 32));
+    assert_eq!(bring_back(&mut world, away), [""; 0]);
+    for _ in 0..2 {
+        let volume = show(&mut world);
+        assert_eq!((volume.size_bytes, volume.snapshots), (2 * SIZE, 1));
+        lose_etcd_and_managers(&mut world);
+        assert_eq!(rebuild(&mut world, 0, APPLY).findings.unwrap().unrecoverable, [""; 0]);
+    }
+}
+
+/// None of the volume's groups has saved the rebuilt record yet, and those that return would be first.
+#[test]
+fn a_group_that_returns_keeps_its_record_until_a_rebuild_has_read_it() {
+    let (mut world, away) = rebuilt_without([], [resize()]);
+    let groups = show(&mut world).groups;
+    world.catalogs.deaf_groups.extend(&groups);
+    world.call(0, attach("a", false)).unwrap_err();
+    world
+        .catalogs
+        .entries
+        .extend(away.iter().map(|(group, it)| ((*group, it.subject), it.clone())));
+    away.iter().for_each(|(group, _)| _ = world.catalogs.deaf_groups.remove(group));
+    set_up(&mut world, |_| true);
+    world.run(10);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert_eq!(show(&mut world).size_bytes, 2 * SIZE);
+}
+
+#[test]
+fn a_second_rebuild_without_the_drives_does_not_forget_what_the_first_missed() {
+    let (mut world, away) = rebuilt_without([], [resize(), snapshot("first")]);
+    lose_etcd_and_managers(&mut world);
+    assert_eq!(rebuild(&mut world, 0, ACCEPT).state, State::Done);
+    world.run(10);
+    assert_eq!(bring_back(&mut world, away), [""; 0]);
+    assert_eq!(show(&mut world).snapshots, 1);
+}
+
+#[test]
+fn a_volume_that_was_changed_on_both_sides_keeps_its_guest_and_its_size_and_is_named() {
+    let (mut world, away) = rebuilt_without([], [resize(), snapshot("first")]);
+    let attached = world.volume(0, attach("a", false));
+    assert!(bring_back(&mut world, away)[0].contains("Volume db"));
+    let volume = show(&mut world);
+    assert_eq!((volume.gateway, volume.size_bytes), (attached.gateway, 2 * SIZE));
+}
+
+/// The guest has gone on writing to the layer that the snapshot would have ended.
+#[test]
+fn a_missed_change_does_not_take_the_layer_from_a_guest() {
+    let detach = Request::Detach { name: "db".into(), force: true };
+    let (mut world, away) = rebuilt_without([attach("a", false)], [detach, snapshot("first")]);
+    assert!(bring_back(&mut world, away)[0].contains("Volume db"));
+    assert!(show(&mut world).gateway.is_some());
+}
+
+/// The snapshot had been cloned before, so a new clone does not change its volume's record.
+#[test]
+fn a_missed_change_does_not_take_the_snapshot_from_a_clone() {
+    let delete = Request::Delete { name: "old".into(), id: None };
+    let found = [snapshot("first"), clone("db@first", "old"), delete];
+    let (mut world, away) =
+        rebuilt_without(found, [Request::DeleteSnapshot { snapshot: first(), id: None }]);
+    run(&mut world, [clone("db@first", "new")]);
+    assert!(bring_back(&mut world, away)[0].contains("Volume db"));
+    assert_eq!(show(&mut world).snapshots, 1);
+}

@@ -121,12 +121,12 @@ fn a_second_rebuild_without_the_drives_does_not_forget_what_the_first_missed() {
 }
 
 #[test]
-fn a_volume_that_was_changed_on_both_sides_keeps_its_guest_and_its_size_and_is_named() {
+fn a_volume_that_was_changed_on_both_sides_keeps_the_later_change_and_the_size_and_is_named() {
     let (mut world, away) = rebuilt_without([], [resize(), snapshot("first")]);
-    let attached = world.volume(0, attach("a", false));
+    run(&mut world, [snapshot("second"), snapshot("third")]);
     assert!(bring_back(&mut world, away)[0].contains("Volume db"));
     let volume = show(&mut world);
-    assert_eq!((volume.gateway, volume.size_bytes), (attached.gateway, 2 * SIZE));
+    assert_eq!((volume.snapshots, volume.size_bytes), (2, 2 * SIZE));
 }
 
 /// The guest has gone on writing to the layer that the snapshot would have ended.

@@ -12,11 +12,13 @@ meanwhile it was no better, since the save was still waiting, and overwrote the 
   attachment, or if a clone would lose its snapshot, since both can be in use without any change to the record.
 - Otherwise the volume has two histories, which the operator risked. It keeps the one in use, gets the larger size so that no saved data is out of reach, and is named.
 
+The first fix overlooked a delete that no group had yet carried out. The independent check's story `newer-records-return` found that.
+
 **What was rejected.**
 - Not saving doubtful records again. A later `accept-loss` saves them all the same, and meanwhile they would have fewer copies.
 - Refusing every change to a volume in doubt. The operator has said that the drives are dead, and the guests need attaching.
 
 **The cost.** Between the drives' return and the second rebuild, a command on such a volume waits if too few of its other groups serve. The map's format rose to 10.
 
-**Tests.** `map_rebuild::a_newer_record_that_returns_wins_over_the_rebuilt_one`, which is the known bug's test unchanged, and the six in `returns.rs`. The planted bugs are
+**Tests.** `map_rebuild::a_newer_record_that_returns_wins_over_the_rebuilt_one`, which is the known bug's test unchanged, and the seven in `returns.rs`. The planted bugs are
 `returning-record-is-outranked`, `returning-record-is-overwritten`, `missed-change-undoes-a-later-one`, `missed-change-deposes-a-guest` and `missed-change-orphans-a-clone`.

@@ -216,7 +216,7 @@ impl Recovered {
         // Newest first, so that the newer of two volumes keeps their name.
         for record in found.into_iter().rev() {
             let (id, mut purge) = match record {
-                Record::Volume(volume) if !fences.is_deleted(&volume) => {
+                Record::Volume(volume) if !self.is_deleted(&volume, &fences, &cloned) => {
                     orphans.remove(&volume.spec.id);
                     self.take_volume(*volume, &fences, &cloned, &mut names);
                     continue;
@@ -244,6 +244,16 @@ impl Recovered {
         self.losses.extend(orphans.into_keys().map(|id| {
             format!("No record of volume {id} was found, so its data is left unused on the drives.")
         }));
+    }
+
+    fn is_deleted(
+        &self,
+        volume: &VolumeRecord,
+        fences: &Fences,
+        cloned: &BTreeSet<SnapshotId>,
+    ) -> bool {
+        let older = &self.entries[&volume.spec.id][1..];
+        fences.is_deleted(volume) || returns::was_deleted(volume, older, cloned)
     }
 
     fn cloned_snapshots(&self) -> BTreeSet<SnapshotId> {

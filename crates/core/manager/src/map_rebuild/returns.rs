@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 
+use holdfast_block::LayerId;
 use holdfast_wire::catalog::Entry;
 use twox_hash::XxHash3_64;
 
@@ -45,8 +46,7 @@ pub fn take_missed(
 ) -> bool {
     let (mut doubts, mut is_all_taken) = (std::mem::take(&mut volume.doubts), true);
     for doubt in &mut doubts {
-        let is_missed = |it: &&Entry| doubt.after < it.version && it.version < doubt.before;
-        let Some(entry) = older.iter().find(is_missed) else { continue };
+        let Some(entry) = missed_entry(doubt, older) else { continue };
         doubt.after = entry.version;
         match volume_in(entry) {
             Some(missed) if digest(&missed) == doubt.digest => {}
@@ -69,6 +69,30 @@ pub fn take_missed(
     is_all_taken
 }
 
+/// Whether an entry that was missed deletes the volume, and it has been of no use to anyone since.
+pub fn was_deleted(volume: &VolumeRecord, older: &[Entry], cloned: &BTreeSet<SnapshotId>) -> bool {
+    let is_purge = |it: &Record| matches!(it, Record::Purge(..));
+    let ends_in_a_delete = |doubt: &Doubt| {
+        let records = missed_entry(doubt, older).and_then(read_entry);
+        records.is_some_and(|it| it.iter().any(is_purge)) && digest(volume) == doubt.digest
+    };
+    volume.doubts.iter().any(ends_in_a_delete)
+        && volume.attachment.is_none()
+        && read_by_clones(volume, cloned).next().is_none()
+}
+
+fn missed_entry<'a>(doubt: &Doubt, older: &'a [Entry]) -> Option<&'a Entry> {
+    older.iter().find(|it| doubt.after < it.version && it.version < doubt.before)
+}
+
+fn read_by_clones(
+    volume: &VolumeRecord,
+    cloned: &BTreeSet<SnapshotId>,
+) -> impl Iterator<Item = LayerId> {
+    let tops = volume.history.snapshots.iter().map(|it| it.top());
+    tops.filter(|&top| cloned.contains(&(volume.spec.id, top)))
+}
+
 /// A guest can have written to the rebuilt volume, or a clone been made of it, without changing it.
 fn spares_users(
     rebuilt: &VolumeRecord,
@@ -76,8 +100,6 @@ fn spares_users(
     cloned: &BTreeSet<SnapshotId>,
 ) -> bool {
     let writer = |it: &VolumeRecord| (it.attachment, it.generation, it.spec.layer);
-    let tops = rebuilt.history.snapshots.iter().map(|it| it.top());
-    let mut read = tops.filter(|&top| cloned.contains(&(rebuilt.spec.id, top)));
     (rebuilt.attachment.is_none() || writer(rebuilt) == writer(missed))
-        && read.all(|top| missed.history.snapshot_at(top).is_some())
+        && read_by_clones(rebuilt, cloned).all(|top| missed.history.snapshot_at(top).is_some())
 }

@@ -8,7 +8,7 @@ use holdfast_map::GroupRecord;
 use holdfast_wire::catalog::{Entry, Subject};
 
 use crate::intents::snapshot;
-use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
 use crate::old_maps::set_up;
 use crate::snapshots::{clone, run};
 use crate::volumes::{attach, start};
@@ -50,6 +50,8 @@ fn rebuilt_without<const A: usize, const B: usize>(
     );
     let old_entries = world.catalogs.entries.clone();
     run(&mut world, missed);
+    // No group has got as far as erasing a volume.
+    world.catalogs.fences.values_mut().for_each(|it| _ = it.remove(&volume.id));
     lose_etcd_and_managers(&mut world);
     let entries = std::mem::replace(&mut world.catalogs.entries, old_entries).into_iter();
     let away = entries.filter(|(key, _)| stalled.contains(&key.0));
@@ -89,6 +91,17 @@ fn a_missed_change_comes_back_although_the_older_record_was_saved_again() {
         assert_eq!((volume.size_bytes, volume.snapshots), (2 * SIZE, 1));
         lose_etcd_and_managers(&mut world);
         assert_eq!(rebuild(&mut world, 0, APPLY).findings.unwrap().unrecoverable, [""; 0]);
+    }
+}
+
+#[test]
+fn a_missed_delete_comes_back_unless_the_volume_has_been_used_since() {
+    for is_used in [false, true] {
+        let (mut world, away) =
+            rebuilt_without([], [Request::Delete { name: "db".into(), id: None }]);
+        run(&mut world, is_used.then(|| attach("a", false)));
+        assert_eq!(bring_back(&mut world, away).len(), usize::from(is_used));
+        assert_eq!(names(&mut world).len(), usize::from(is_used));
     }
 }
 

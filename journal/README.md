@@ -180,11 +180,13 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
 - [A retired rack counted as dark for ever](bug-removed-rack-counts-as-dark.md)
+- [A repeated transaction landed in two etcds](bug-repeated-transaction-lands-in-two-etcds.md)
 - [A resend that had no room held back its volume's trims](bug-resend-holds-back-trims.md)
 - [A snapshot held half of a write that could not be staged, or had lost its pin](bug-restart-forgets-a-write-that-waits-for-space.md)
 - [A restored etcd lost a volume, or undid a command](bug-restored-etcd-loses-a-volume.md)
 - [The last good copy of a block was erased](bug-returning-copies-erased-despite-lost-block.md)
 - [A returning drive did not notice an image that was under a second old](bug-returning-drive-misses-a-young-image.md)
+- [A record that returned lost to the rebuilt one](bug-returning-record-loses-to-the-rebuilt-one.md)
 - [A revoked server's file could forge tokens for ever](bug-revoked-server-forges-tokens.md)
 - [A scrub did not say what it had not compared, and a restart forgot what it had found](bug-scrub-is-silent-about-what-it-skipped.md)
 - [A scrub passed copies that held different writes](bug-scrub-passes-copies-that-differ.md)

@@ -91,7 +91,7 @@ impl Opened {
         self.drive.counters().blocks_read
     }
 
-    fn read(
+    pub fn read(
         &mut self,
         group: GroupId,
         object: ObjectKey,

@@ -6,6 +6,7 @@
 //! A promise made too early harms a guest only if the right faults follow within microseconds, so
 //! histories alone can miss it for thousands of seeds.
 
+mod errors;
 mod fencing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +20,7 @@ use holdfast_wire::peer::{Body, Envelope, Holder, Operation, Order};
 use holdfast_wire::stream::{ParentRelation, Reply, Request, StreamId, ToLane, ToPrimary, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::errors::Errors;
 use self::fencing::{Breach, Fencing};
 use crate::opened::Opened;
 use crate::world::World;
@@ -34,6 +36,10 @@ pub struct Auditor {
     rivals: BTreeMap<GroupId, GroupRecord>,
     member_changes: BTreeMap<GroupId, u32>,
     slots: BTreeMap<DriveId, usize>,
+    /// Survivors that an operator has just trusted.
+    newly_trusted: Vec<(GroupId, DriveId)>,
+    /// How far each such drive had got then.
+    trusted_heads: Vec<(GroupId, Version)>,
     /// Writes of data that are not yet reported durable, with their numbers.
     sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
     /// Those among them that the primary has yet to merge, by the id of its answer.
@@ -43,6 +49,7 @@ pub struct Auditor {
     /// Of each group's newest epoch.
     numbered: BTreeMap<GroupId, Numbered>,
     claims: Vec<Claim>,
+    errors: Errors,
     fencing: Fencing,
     breaches: Vec<Breach>,
     /// The last epoch that each copy was found to have activated, so that no budget goes on it again.
@@ -87,6 +94,10 @@ impl Auditor {
         for record in groups {
             if self.records.get(&record.id).is_none_or(|known| known.config < record.config) {
                 let known = self.records.insert(record.id, record.clone());
+                let trusted = record
+                    .trusted
+                    .filter(|&it| known.as_ref().is_none_or(|known| known.trusted != Some(it)));
+                self.newly_trusted.extend(trusted.map(|drive| (record.id, drive)));
                 let counted = |it: &GroupRecord| it.counted().collect::<BTreeSet<_>>();
                 if known.is_some_and(|known| {
                     known.moving.is_none() && counted(&known) != counted(record)
@@ -100,6 +111,10 @@ impl Auditor {
                 self.rivals.insert(record.id, record.clone());
             }
         }
+    }
+
+    pub fn is_beyond_a_survivor(&self, group: GroupId, head: Version) -> bool {
+        self.trusted_heads.iter().any(|&(its, trusted)| its == group && head > trusted)
     }
 
     pub fn records(&self) -> Vec<GroupRecord> {
@@ -124,6 +139,7 @@ impl Auditor {
     }
 
     pub fn overhear(&mut self, key: &ChecksumKey, message: &Message) {
+        self.errors.overhear(message);
         self.breaches.extend(self.fencing.overhear(message));
         match message {
             Message::ToPrimary(ToPrimary { stream, request: Request::Write(write), .. }) => {
@@ -271,6 +287,14 @@ impl Auditor {
 impl World<'_> {
     /// Checks the claims of the event that is just ending, as far as their budgets go.
     pub(crate) fn audit(&mut self) {
+        self.audit_errors();
+        while let Some((group, drive)) = self.auditor.newly_trusted.pop() {
+            let slot = (0..self.slots.len()).find(|&it| self.drive_kept_in(it) == Some(drive));
+            let opened =
+                slot.and_then(|it| Opened::after_the_worst_cut(&self.slots[it].drive).ok());
+            let head = opened.map_or(Version::ZERO, |it| it.store.head(group));
+            self.auditor.trusted_heads.push((group, head));
+        }
         while let Some(Breach { what, stream }) = self.auditor.breaches.pop() {
             let is_known = self.auditor.records.contains_key(&stream.group);
             if is_known && !self.excuses.forgotten_fence(stream.group, stream.volume) {

@@ -44,6 +44,8 @@ impl World<'_> {
             is_forced_out: false,
             may_be_refused: false,
             depends_on: None,
+            started_first: false,
+            boots_uninvited: false,
             deposed: false,
             connections: Vec::new(),
             unanswered: BTreeMap::new(),

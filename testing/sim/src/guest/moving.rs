@@ -98,14 +98,12 @@ impl World<'_> {
                 here.into_iter().for_each(|id| _ = self.cast(id, Part::Running));
             } else if also_at == Some(host) {
                 let old = at_home.first().and_then(|&id| self.guest_mut(id));
-                let rivalry = old.map(|it| (it.may_be_refused, it.depends_on));
+                let had_rival = old.map(|it| it.may_be_refused || it.depends_on.is_some());
                 self.stop_guests(|it| it.disk == number);
                 self.disks[number].history.guest_died();
-                // Nobody invites its host back, so it is no better off than the one that it replaces.
-                if let Some(rivalry) = rivalry {
+                if let Some(had_rival) = had_rival {
                     let id = self.add_guest(number, home, Part::Running);
-                    let new = self.guest_mut(id).expect("it has just been added");
-                    (new.may_be_refused, new.depends_on) = rivalry;
+                    self.guest_mut(id).expect("it has just been added").boots_uninvited = had_rival;
                 }
             } else {
                 self.stop_guests(|it| !it.deposed && here.contains(&it.id));

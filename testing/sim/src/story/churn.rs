@@ -4,7 +4,7 @@
 //! volume that cannot be listed is refused alone.
 
 use holdfast_block::OBJECT_BYTES;
-use holdfast_drive::sim::Image;
+use holdfast_drive::sim::{Image, Latency};
 use holdfast_manager::LIMP_WINDOW;
 use holdfast_manager::api::{Attach, NewVolume, Request, VolumeInfo, VolumeState};
 use holdfast_replica::{Timing, route_rows};
@@ -80,11 +80,14 @@ impl World<'_> {
 
     /// One drive is smaller than the others, so it runs out first, as a follower too.
     fn overcrowd(&mut self) -> Result<(), Failure> {
-        self.restart_with_shipped_timers()?;
         let slot = self.dice.below(self.slots.len());
         self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
         self.swap_image(slot, Image::blank(self.scenario.topology.drive_blocks / 2), millis(1));
         self.calm()?;
+        self.attach_too_many()
+    }
+
+    fn attach_too_many(&mut self) -> Result<(), Failure> {
         self.outlast_evidence_of_limps()?;
 
         // Leaders may still be handing back, but a copy that was dropped would be counted anew.
@@ -103,7 +106,8 @@ impl World<'_> {
         };
         self.rush(500)?;
         self.quiesce()?;
-        if members(self) != before {
+        let has_changed = members(self) != before;
+        if has_changed && !self.excuses.straggler(self.may_outlast_timers()) {
             return Err(self.explain("a refused volume harmed its groups", String::new()));
         }
         self.nemesis.guests_rest = false;
@@ -114,11 +118,20 @@ impl World<'_> {
         self.await_state(&refused.name, &[VolumeState::Serving])?;
         self.remove_filler(refused)?;
         self.calm()?;
+        if has_changed {
+            self.restart_with_shipped_timers()?;
+            return self.attach_too_many();
+        }
         self.tally.add("judged", "a-refused-volume-started-later", 1);
         self.check_metadata()
     }
 
-    /// Shorter ones rightly drop a copy for one straggling write, which would be blamed on a refused volume.
+    /// Whether one write to a sound drive can take long enough to get its copy dropped.
+    fn may_outlast_timers(&self) -> bool {
+        self.scenario.physics.drive == Latency::ERRATIC
+            && self.silence() <= Timing::default().silence / 10
+    }
+
     fn restart_with_shipped_timers(&mut self) -> Result<(), Failure> {
         let (timers, shipped) = (&mut self.scenario.timers.shard, Timing::default());
         (timers.heartbeat, timers.silence) = (shipped.heartbeat, shipped.silence);
@@ -137,13 +150,13 @@ impl World<'_> {
 
     /// A volume that is attached, and has no guest.
     fn add_filler(&mut self, number: usize) -> Result<VolumeInfo, Failure> {
-        let name = format!("filler{number}");
+        let (name, token) = (format!("filler{number}"), Some(self.fresh_number()));
         self.call(Request::Create(NewVolume {
             name: name.clone(),
             size_bytes: OBJECT_BYTES as u64,
             cache: Default::default(),
             limits: Default::default(),
-            token: Some(number as u64),
+            token,
         }))?;
         let host = self.dice.pick(&self.machines_of(Role::Gateway));
         let how =

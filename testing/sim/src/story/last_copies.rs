@@ -5,20 +5,30 @@
 //! The cluster is that of the plots against witnesses.
 
 use holdfast_block::DriveId;
+use holdfast_checker::{BLOCK, Extent};
+use holdfast_drive::Drive;
+use holdfast_drive::sim::{Faults, Image};
 use holdfast_manager::api::{Maintenance, PlaceKind, Request};
 use holdfast_map::COPIES;
 use holdfast_wire::Message;
-use holdfast_wire::peer::{Body, Query};
+use holdfast_wire::peer::{Body, Query, SourceKind};
 
+use super::snapshots::Deed;
+use super::succession::saved_write;
 use super::witnesses::{Cast, Plot};
 use crate::Failure;
-use crate::dice::millis;
+use crate::dice::{micros, millis};
 use crate::remains::Remains;
 use crate::world::{Role, World};
 
 fn is_fetch_of_a_delta(message: &Message) -> bool {
     let Message::Peer(envelope) = message else { return false };
     matches!(envelope.body, Body::Pull { query: Query::Blocks { newer_than: Some(_), .. }, .. })
+}
+
+fn is_repair_from_an_old_copy(message: &Message) -> bool {
+    let Message::Peer(envelope) = message else { return false };
+    matches!(envelope.body, Body::Pull { source: SourceKind::Any, .. })
 }
 
 impl<'a> World<'a> {
@@ -29,6 +39,9 @@ impl<'a> World<'a> {
             ("replaced-witness-has-the-block", Self::replaced_witness_has_the_block),
             ("witness-goes-into-maintenance", Self::witness_goes_into_maintenance),
             ("every-copy-goes-back", Self::every_copy_goes_back),
+            ("catch-up-meets-an-unsaved-write", Self::catch_up_meets_an_unsaved_write),
+            ("read-meets-damage-in-two-layers", Self::read_meets_damage_in_two_layers),
+            ("old-copy-meets-a-successors-marker", Self::old_copy_meets_a_successors_marker),
         ];
         self.write_everything();
         self.hatch(plots[self.scenario.seed as usize % plots.len()])
@@ -125,5 +138,75 @@ impl<'a> World<'a> {
         self.run_for(self.silence() * 10 + millis(3000))?;
         self.cut_hypervisors();
         self.read_without(&[])
+    }
+
+    /// The returning copy skips a block, because the primary has a later write there. That write is
+    /// then undone, so the copy must not have called its catch-up finished.
+    fn catch_up_meets_an_unsaved_write(&mut self, _: Cast) -> Result<(), Failure> {
+        let [a, b, c] = self.copies();
+        let witness = self.lose_copy(c)?;
+        self.write_everything();
+        self.quiesce()?;
+        self.network.fetches_left = Some(0);
+        self.restore_power(c);
+        self.run_for(self.silence() * 4 + millis(1000))?;
+        // Long enough for the copy to ask again, and too short for the drives to be taken for hung.
+        let span = self.dice.span(self.silence(), self.silence() * 3);
+        for slot in [b, witness] {
+            self.afflict(slot, Faults::hung(), span + micros(1));
+        }
+        self.write_everything();
+        self.run_for(span / 8)?;
+        self.network.fetches_left = None;
+        self.run_for(span - span / 8)?;
+        self.cut_site(&[a]);
+        self.quiesce()?;
+        self.restore_power(a);
+        Ok(())
+    }
+
+    /// The read needs a block from each layer, and the repair of the lower one also brings a block that the upper hides.
+    fn read_meets_damage_in_two_layers(&mut self, _: Cast) -> Result<(), Failure> {
+        self.nemesis.guests_rest = true;
+        self.write_everything();
+        self.await_answers()?;
+        self.perform(Deed::Snapshot)?;
+        self.insist("a snapshot does not become ready", |world| {
+            Ok(world.confirm_snapshots()?.then_some(()))
+        })?;
+        let firsts = self.disks[0].workload.regions().map(|it| Extent { length: BLOCK, ..it });
+        self.dictate(0, &firsts.map(saved_write).collect::<Vec<_>>());
+        self.await_answers()?;
+        self.rot_everything(self.copies()[0]);
+        self.read_everything();
+        self.settle_archive()
+    }
+
+    /// The successor marks the blocks beneath its own cut-off writes as lost. The other old copy has the last
+    /// copies of them, and only its head shows that they are right, since it lost power just after a write.
+    fn old_copy_meets_a_successors_marker(&mut self, _: Cast) -> Result<(), Failure> {
+        let [b, a, c] = self.copies();
+        for _ in 0..self.dice.within(2..=4) {
+            self.write_a_little()?;
+        }
+        let wall = self.build_wall(&[b], &[a, c], (true, false));
+        self.write_everything();
+        self.run_for(self.silence() / 8)?;
+        self.cut_hypervisors();
+        self.go_on_alone([a, b, c])?;
+        self.undo_after(millis(1), wall);
+        self.excuse_writes_beyond(a, [b, b])?;
+        self.read_everything();
+        self.await_answers()?;
+        self.list_as_harmed(a, self.drive_in(a).expect("its server runs"));
+        self.swap_image(a, Image::blank(self.slots[a].drive.blocks()), millis(1));
+        self.network.fetches_left = None;
+        self.restore_power(b);
+        self.quiesce()?;
+        self.network.loses_all = Some(is_repair_from_an_old_copy);
+        self.restore_power(c);
+        self.run_for(self.silence() * 4 + millis(1000))?;
+        self.network.loses_all = None;
+        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! Live migrations, finished, cancelled and botched, while faults strike.
 //!
 //! Invariant: both ends are one guest to the checker, so nothing that either was told is done may be
-//! lost. A guest may get an error only if another really was started beside it.
+//! lost. A guest may get an error only if another really was started beside it, or if it is a
+//! destination that started before its source had opened the disk, which is a known issue.
 
 use holdfast_checker::Request;
 use holdfast_gateway::{GuestId, Host, Program};
@@ -76,13 +77,16 @@ impl World<'_> {
         let endings = if self.disks[disk].remote { &ENDINGS[..2] } else { &ENDINGS };
         let ending = self.dice.weighted(endings);
         self.invite(disk, to)?;
-        let source = self.await_source(disk, from)?;
+        let source = self.guests().find(|it| it.disk == disk).expect("it has a guest").id;
         let destination = self.add_guest(disk, to, Part::Incoming);
         let migration = Migration { disk, from, to, source, destination };
         trace!(self, "operator", "MIGRATES {source:?} to {destination:?}");
         if ending == Ending::Mistaken {
             return self.start_by_mistake(migration);
         }
+        let has_booted = self.machines[from].memory.residents().iter().any(|it| it.guest == source);
+        self.guest_mut(destination).expect("it has just been added").started_first =
+            !has_booted && !self.disks[disk].remote;
         self.interlude()?;
         // Over vhost-user, QEMU stops its guest without a flush.
         let flushes = ending == Ending::Forced || self.dice.chance(0.5);
@@ -103,6 +107,7 @@ impl World<'_> {
             self.interlude()?;
         }
         self.settle(disk)?;
+        self.end_early_start(migration)?;
         if !self.disks[disk].remote && self.dice.chance(0.3) && self.cast(source, Part::Rival) {
             self.commit(source)?;
         }
@@ -110,21 +115,13 @@ impl World<'_> {
         Ok(if ending == Ending::Forced { "forced" } else { "finished" })
     }
 
-    /// A guest that boots after its destination has started looks just like one that replaces a guest
-    /// that has migrated there, and the destination is then refused. So the operator waits for the boot.
-    fn await_source(&mut self, disk: usize, host: MachineId) -> Result<GuestId, Failure> {
-        let source = |world: &Self| {
-            let id = world.guests().find(|it| it.disk == disk).expect("it has a guest").id;
-            let has_booted =
-                || world.machines[host].memory.residents().iter().any(|it| it.guest == id);
-            (world.disks[disk].remote || has_booted()).then_some(id)
-        };
-        self.insist("a guest does not open its disk", |world| {
-            if source(world).is_none() {
-                world.run_until(millis(200), |world| source(world).is_some())?;
-            }
-            Ok(source(world))
-        })
+    /// Only a destination that has been refused for starting first is started again.
+    fn end_early_start(&mut self, migration: Migration) -> Result<(), Failure> {
+        let mut was_refused = false;
+        for guest in self.processes.iter_mut().flat_map(|process| &mut process.guests) {
+            was_refused |= std::mem::take(&mut guest.started_first) && guest.refusals > 0;
+        }
+        if was_refused { self.start_afresh(migration) } else { Ok(()) }
     }
 
     /// As `holdfast volume uri` does on that host.

@@ -218,7 +218,11 @@ impl<'a> World<'a> {
     }
 
     /// Excuses the blocks in which both old copies differ from the survivor.
-    fn excuse_writes_beyond(&mut self, survivor: usize, [b, c]: [usize; 2]) -> Result<(), Failure> {
+    pub(super) fn excuse_writes_beyond(
+        &mut self,
+        survivor: usize,
+        [b, c]: [usize; 2],
+    ) -> Result<(), Failure> {
         let group = self.first_group().id;
         let contents = |slot: usize| {
             let read = Opened::new(&self.slots[slot].drive).and_then(|mut it| it.contents(group));
@@ -267,6 +271,6 @@ impl<'a> World<'a> {
     }
 }
 
-fn saved_write(extent: Extent) -> Request {
+pub(super) fn saved_write(extent: Extent) -> Request {
     Request::Write { extent, fua: true }
 }

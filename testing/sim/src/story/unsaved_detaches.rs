@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use holdfast_block::Time;
 use holdfast_manager::api::{Error, Request, Response};
 
 use crate::Failure;
 use crate::world::World;
 
-/// A forced detach returns after this long, saved or not.
+/// A forced detach returns after this long by its manager's clock, saved or not.
 const LONGEST_WAIT_FOR_SAVING: Duration = Duration::from_secs(2);
 
 impl World<'_> {
@@ -19,17 +18,14 @@ impl World<'_> {
     pub(super) fn repeats_undone_detach(
         &mut self,
         request: &Request,
-        asked_at: Time,
+        waited: Duration,
         answer: &Result<Response, Error>,
     ) -> Result<bool, Failure> {
         let losses = self.nemesis.lost_map.losses();
-        // A manager's clock may run fast.
-        let whole_wait =
-            LONGEST_WAIT_FOR_SAVING * 1000 / (1000 + self.scenario.physics.skew as u32);
         let unsaved = &mut self.nemesis.lost_map.unsaved_detaches;
         let attached = match (request, answer) {
             (Request::Detach { name, force: true }, Ok(_)) => {
-                if self.now - asked_at >= whole_wait {
+                if waited >= LONGEST_WAIT_FOR_SAVING {
                     unsaved.insert(name.clone(), losses);
                 }
                 None

@@ -474,6 +474,21 @@ Someone who did not write [those changes](simulating-a-real-site.md#a-second-nar
 | A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
 | `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |
 
+## Checks of the simulator that had been loosened
+
+Several checks had been made looser because seeds failed them. Each was put back as it had been, and the failures were traced. Where the old check demands what no system can do,
+its replacement forgives only that one cause, as an excuse that is counted and capped.
+
+| Check | How it had been loosened | Now |
+|---|---|---|
+| A migration's source | The operator waited until it had opened its disk, so the other order was never tried. | The wait is gone. In 9 of 1,200 seeds the destination starts first and is refused, which is [a known issue](bug-destination-starts-before-its-source.md). `started-first` forgives that refusal, and all data is judged as ever. **This is still looser than the old check,** for as long as the bug is open. |
+| A guest that is booted after its rival's host has lost power | It took over the excuse of the guest that it replaced. | It inherits nothing. It may be refused only if its host has really lost the volume (`uninvited`, 2 of 1,200 seeds). The old check forbade even that, but a host that has lost a volume [must not take it back uninvited](bug-visitor-stays-until-dismissed.md). Once invited, a guest there has no excuse. |
+| A copy that is left alone after `trust-survivor` | Allowed if the system's own record and report said that it had more. | The two drives' images must say so too (`left-alone`). The old check forbade it altogether, but such a copy [cannot know](bug-returning-drive-misses-a-young-image.md) that its last writes were never saved. |
+| A forced detach's wait | 2 s, less the most that any clock of the seed might gain. | A full 2 s by the clock of the manager that answered. For a true clock that is the old check, and for a slow one it is stricter. |
+| `churn` overcrowds a drive | Always under the shipped timers. | Under the seed's own timers again. Only with erratic drives and timers that are ten times too short may a copy be dropped (`straggled`). The whole step is then repeated with the shipped timers, and no excuse. |
+| A refused decision | Any decision, after any drive had failed. | Only `trust-survivor`, after a harmed drive of that very group has failed, and only if `status` then withdraws the advice (`advice-overtaken`). |
+| An error during a storm | Any block of an exposed group. This had always been so. | Only a block that [no drive which writes wait for had](simulating-a-real-site.md#errors-during-a-storm). |
+
 ## A large fleet's volumes are created in batches
 
 `a_large_fleet_is_filled_evenly` had gone from 67 s to over 180 s. It created 40,000 volumes one after another, and each creation now waits for a round in which

@@ -64,17 +64,30 @@ their own, which is the `lastcopies` profile.
 | `old-image-blocks-succession` | `lastcopies` | A guest is never answered. |
 | `excused-witness-goes-at-once` | `lastcopies` | The group is left without a witness. |
 | `mark-of-loss-ignored`, `proof-of-loss-stops-one-stream` | `lastcopies` | A guest reads old data. |
-| `sync-ends-before-skipped-writes`, `read-takes-any-repaired-block`, `marker-replaces-a-proven-block` | **Not by the simulator**, in some 250 seeds each | Only their scripted tests catch them. |
+| `sync-ends-before-skipped-writes` | `lastcopies`, in 6 of its plot's first 10 seeds | The copies differ. |
+| `read-takes-any-repaired-block` | `lastcopies`, in 5 of 10 | A guest reads old data. |
+| `marker-replaces-a-proven-block` | `lastcopies`, in 9 of 10 | A block is lost. |
+
+The last three were missed in some 250 seeds each, until each had a plot. Chance does not find them, because each needs a coincidence. A catch-up must end while the primary
+has a write that is then undone. One read must meet damage in two layers. And an old copy must have lost power within a second of a write.
 
 ## Failures that were the simulator's own
 
 | What failed | Why | Now |
 |---|---|---|
-| A call was refused (`loss`) | The last copy's drive went offline between `status` and `trust-survivor`. | A refusal is allowed if a drive has failed since that status. |
-| The managers do not answer (`lostmap`) | A forced detach waited 2 s by a clock that ran fast, and the story wanted 2 s of true time. | It allows for the seed's skew. |
-| A refused volume harms its groups (`churn`) | Timers that were ten times too short dropped a copy for one straggling write. | That part runs with the shipped timers. Its check is the same. |
+| A call was refused (`loss`) | The last copy's drive went offline between `status` and `trust-survivor`. | That refusal is allowed if a drive of that group has failed since, and a new status no longer gives the advice. |
+| The managers do not answer (`lostmap`) | A forced detach waited 2 s by a clock that ran fast, and the story wanted 2 s of true time. | It is timed by the clock of the manager that answered. |
+| A refused volume harms its groups (`churn`) | Timers that were ten times too short dropped a copy for one straggling write. | With such timers and drives, the step is repeated with the shipped timers, and must then pass. |
+
+Our first answers to these three were wider than their causes. [The review](review.md#checks-of-the-simulator-that-had-been-loosened) says how.
+
+## Errors during a storm
+
+Any block of an exposed group used to be allowed an error until the cluster was healthy. Now the auditor overhears each answer in which a primary calls a block lost, and opens
+the drives in that instant (`auditor/errors.rs`). The run fails if a drive that writes wait for has that very write, or if an unharmed counted copy has the block at all. A guest may get an
+error only for a block that has passed this test.
 
 ## What is not done
 
-- During a storm, any block of an exposed group may still give an error.
+- During a storm, a block may give an error although a drive that writes do not wait for has it. Such a drive may be dark, and only the calm shows that it was asked.
 - When a drive says that both copies of a record are damaged, we check only that some of its blocks were spoiled, and not which.

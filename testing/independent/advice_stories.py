@@ -13,7 +13,6 @@ from faults import (
     extra_volume,
     fill,
     holders,
-    require,
     says,
     shuffled,
     story,
@@ -119,8 +118,11 @@ def growth_after_a_loss(w):
     """What a volume gains after an accepted loss was never written, so it reads as zeros."""
     cluster, size = w.cluster, 64 * MIB
     w.new_volume("grown", size, w.host)
-    accept_loss(w)
-    require("grown" in cluster.status()["damaged"]["volumes"], "the volume lost nothing")
+    with Machine(w, w.host, "grown") as machine, machine.queue() as queue:
+        w.do("a write", queue.submit, [write := request("write", 0, BLOCK, fua=True)])
+    accept_loss(w, list(holders(w, write)))
+    if "grown" not in cluster.status()["damaged"]["volumes"]:
+        w.complain("commands", "status does not name a volume that has lost data")
     cluster.insist("volume", "resize", "grown", "--size", 2 * size)
     time.sleep(3)
     with Machine(w, w.host, "grown") as machine, machine.queue() as queue:

@@ -22,6 +22,7 @@ import limp_stories  # noqa: F401
 import map_stories  # noqa: F401
 import ownership_stories  # noqa: F401
 import redial_stories  # noqa: F401
+import refusal_stories  # noqa: F401
 import space_stories  # noqa: F401
 import stories  # noqa: F401
 import trust_stories  # noqa: F401

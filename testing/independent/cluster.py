@@ -48,7 +48,6 @@ class Cluster:
         self.folder = Path(folder) / "cluster"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
         self.sync_methods, self._editing = sync_methods, threading.Lock()
-        self.was_overruled = False  # Whether an operator has tried `trust-survivor` in this round.
         self.environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
         # An address of its own, since other checks may be running. All of 127/8 is loopback.
         self.nbd_address = ".".join(map(str, [127, *(os.getpid() + (1 << 23)).to_bytes(3, "big")])), 10809
@@ -71,7 +70,6 @@ class Cluster:
         print(f"{time.monotonic():.3f} {text}", file=self.diary)
 
     def spawn(self, *words, through=(), **pipes):
-        self.was_overruled |= "trust-survivor" in words
         command = [*through, "holdfast", *map(str, words)]
         pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE) | pipes
         return subprocess.Popen(command, env=self.environment, text=True, **pipes)
@@ -109,12 +107,13 @@ class Cluster:
     def json(self, *words):
         return json.loads(self.insist(*words, "--json").stdout)
 
-    def ask(self, manager, method, path, body=None, credential="admin-root"):
+    def ask(self, manager, method, path, body=None, credential="admin-root", token=None):
         """Calls one manager's API. Returns the HTTP status, or 0 if there was no answer, and the body."""
         context = tls_context(*[self.folder / "credentials" / f"{credential}.pem"] if credential else [])
         connection = http.client.HTTPSConnection(self.layout[manager]["addresses"][1], context=context, timeout=20)
+        headers = {"content-type": "application/json"} | ({"authorization": f"Bearer {token}"} if token else {})
         with suppress(OSError, http.client.HTTPException), closing(connection):
-            connection.request(method, path, body and json.dumps(body), {"content-type": "application/json"})
+            connection.request(method, path, body and json.dumps(body), headers)
             answer = connection.getresponse()
             return answer.status, answer.read()
         return 0, b""

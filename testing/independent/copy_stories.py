@@ -17,6 +17,7 @@ from faults import (
     by_hand,
     comes_true,
     confirm_if_asked,
+    copies_on,
     cut_rack_by_rack,
     damage,
     destroy,
@@ -39,6 +40,7 @@ from faults import (
     take_image,
 )
 from guest import Machine
+from ownership_stories import new_machine, run
 from record import BLOCK, SECTOR
 from workload import DENSE, MIB, Shape, cover, request, spread
 
@@ -611,3 +613,99 @@ def shared_device(w):
             destroy(w, "server2")
             w.expect_service("from a device that was shared")
             w.do("a volume to be read", w.guests["steady"].read_back)
+
+
+@story_alone(light_load=True, rebuild_grace="2s")
+def let_go_while_dark(w, is_noticed=True):
+    """A dark drive's copies are rebuilt. A block then rots on all three of its drives, and the dark one returns."""
+    cluster = w.cluster
+    cluster.must("balancer", "pause")
+    with cold_volume(w, 8 * MIB) as (guest, writes, (dark, *_)):
+        time.sleep(2)
+        w.cut(dark)
+        wait_until(lambda: not copies_on(w, dark), f"{dark} to be rebuilt")
+        cluster.wait_healthy()
+        time.sleep(2)
+        with w.during(w.record.ruined, guest.volume, 0):
+            damage(w, [place for server, places in holders(w, writes[0]).items() if server != dark for place in places])
+            if is_noticed:
+                w.complete(guest.volume, [request("read", 0, BLOCK)])
+                w.dwell(5)
+            cluster.start()
+            time.sleep(15)
+            cluster.wait_healthy()
+            cluster.run("scrub", "--wait")
+
+
+@story_alone(**let_go_while_dark.options)
+def let_go_before_the_rot_is_seen(w):
+    """The same, but nobody reads the block until that drive has been back for a while."""
+    let_go_while_dark(w, is_noticed=False)
+
+
+@story_alone(light_load=True)
+def cut_off_write(w):
+    """One copy goes dark with writes that the others lack, as the site loses power. The others are then destroyed."""
+    w.cluster.must("balancer", "pause")
+    with cold_volume(w, 96 * MIB) as (guest, _, (dark, *dead)):
+        with frozen(w, *w.cluster.named("manager")):  # So that no group drops a copy first.
+            cut_site_with_writes_on(w, guest, [dark])
+        start_all_but(w, dark)
+        w.expect_service(f"without {dark}")
+        wait_until(guest.is_up, "the guest to boot")
+        w.complete(guest.volume, spread("write", 96 * MIB, within=BLOCK), [request("flush")])
+        destroy(w, *dead)
+        w.cluster.start()
+        obey_until_served(w, "trust-survivor")
+
+
+@story_alone(light_load=True, racks=5, servers=1, set=["manager.urgent-grace=10m"])
+def witness_named_again(w):
+    """Two standbys pause in turn, so the first is a witness again. Then both counted copies die."""
+    cluster = w.cluster
+    cluster.must("balancer", "pause")
+    with cold_volume(w, 96 * MIB) as (guest, _, (out, *dead)):
+        w.cut(out)
+        time.sleep(2)
+        witnesses = [server for server in holders(w, fill(w, guest)[0]) if server not in dead]
+        require(len(witnesses) == 1, f"the block's witnesses are {witnesses}")
+        others = [server for server in cluster.named("server") if server not in (out, *dead, *witnesses)]
+        with slowed(w, cluster.named("server"), 200_000):
+            for turn in range(w.random.randint(2, 4)):
+                with frozen(w, *(others if turn % 2 else witnesses)):
+                    w.complete(guest.volume, [request("write", turn * BLOCK, BLOCK)], [request("flush")])
+                time.sleep(w.random.choice([0, 0.5, 2]))
+            w.complete(guest.volume, [request("write", 9 * BLOCK, BLOCK)], [request("flush")])
+            require(not says(w, "no witness"), "some group has no witness")
+            destroy(w, *dead)
+        cluster.start()
+        obey_until_served(w, "trust-survivor", or_confirm=True)
+
+
+@story_alone(light_load=True, servers=1, ends_stalled=True)
+def old_receipt(w):
+    """Every drive forgets saved writes while their gateway is frozen, and goes on through many epochs."""
+    cluster, servers, host = w.cluster, w.cluster.named("server"), w.other_hosts[0]
+    for volume in list(w.guests):  # Their gateway would expose the drives at once.
+        w.stop_guest(volume)
+        cluster.must("volume", "delete", volume)
+    images = {drive: f"{drive}.old" for server in servers for drive in cluster.drives(server)}
+    machine = new_machine(w, host)
+    run(w, machine, *cover("write", DENSE.size))
+    with frozen(w, *servers):
+        for drive, image in images.items():
+            cluster.copy(drive, image)
+    run(w, machine, *cover("write", DENSE.size))
+    machine.boot.deposed = time.monotonic()  # It may wait, or fail.
+    with frozen(w, host.gateway):
+        w.cut("--servers")
+        for drive, image in images.items():
+            cluster.copy(image, drive)
+        cluster.start()
+        other = w.new_guest("other", Shape(32 * MIB), queues=0)
+        for _ in range(w.random.choice([5, 9, 20])):
+            w.complete("other", spread("write", other.shape.size), [request("flush")])
+            w.cut("--servers")
+            cluster.start()
+        w.complete("other", spread("write", other.shape.size), [request("flush")])
+    w.spawn(machine.submit, spread("read", DENSE.size)).join(10)

@@ -15,7 +15,7 @@ FORK_PORTS = 2379, 2380  # These stories have a network of their own.
 
 
 @contextmanager
-def forked_etcd(w, is_shared=False):
+def forked_etcd(w, is_shared=False, urgent_grace="10m"):
     """The third member is started as a cluster of its own, and the third manager is given only that.
 
     If it `is_shared`, it keeps its address instead, so every manager can reach both sides.
@@ -37,7 +37,7 @@ def forked_etcd(w, is_shared=False):
         if not is_shared:
             text = (folder / "cluster.toml").read_text()
             (folder / "fork.toml").write_text(re.sub("endpoints = .*", f'endpoints = ["https://{new_client}"]', text))
-            manager = "--cluster", folder / "fork.toml", "manager", "--index", 2, "--urgent-grace", "10m"
+            manager = "--cluster", folder / "fork.toml", "manager", "--index", 2, "--urgent-grace", urgent_grace
             stack.enter_context(by_hand(w, *manager, through=through))
         is_ready = lambda: cluster.ask("manager3", "GET", "/v1/volumes")[0] == 200
         w.reached["forks that a manager served"] += comes_true(is_ready, 20)
@@ -104,15 +104,23 @@ def shared_fork(w):
 
 
 @story_alone(light_load=True, partitions=True, racks=6, servers=1, drives=2, set=["manager.urgent-grace=10m"])
-def split_fork(w):
+def split_fork(w, urgent_grace="10m", seconds=0):
     """The network is split as well, so that each side reaches half of the drives. No lone survivor goes on."""
 
     @contextmanager
     def fork():
-        first, second = ["rack1", "rack2", "rack4"], ["rack3", "rack5", "rack6"]
-        with ExitStack() as split, forked_etcd(w):
+        others = shuffled(w, ["rack4", "rack5", "rack6"])
+        first, second = ["rack1", "rack2", others[0]], ["rack3", *others[1:]]
+        with ExitStack() as split, forked_etcd(w, urgent_grace=urgent_grace):
             split.enter_context(frozen(w, *w.cluster.named("gateway")))  # They would tell each side of the other.
             split.enter_context(losing(w, between(first, second)))
             yield
+            time.sleep(seconds)
 
     play_fork(w, fork)
+
+
+@story_alone(**split_fork.options | dict(set=[]))
+def split_fork_with_survivors(w):
+    """The same, but each side is quick to let a lone survivor go on. No group may do so on both."""
+    split_fork(w, urgent_grace="2s", seconds=25)

@@ -24,7 +24,7 @@ from faults import (
 from guest import Machine
 from ownership_stories import arrive, boot, boot_after, finish, new_machine, run
 from record import BLOCK
-from workload import DENSE, MIB, request, spread
+from workload import DENSE, MIB, Shape, request, spread
 
 
 def spanning_writes(size):
@@ -73,22 +73,30 @@ def half_written(w, first=lambda: None, last=lambda: None):
         snapshots.read(w, name, guest.shape)
 
 
+def make_filler(w):
+    w.cluster.must("balancer", "pause")
+    w.stop_guest("steady")
+    w.cluster.must("volume", "delete", "steady")
+    w.new_volume("filler", "4G", w.host)
+
+
+def fill_one_group(w):
+    """Objects are dealt to a volume's groups in turn, so this fills the drives of one group only."""
+    row = len(w.cluster.json("volume", "show", "filler")["groups"]) * MIB
+    with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
+        for offset in range(0, 100 * row, row):
+            queue.submit([request("write", offset, MIB)])
+        for offset in range(100 * row, 106 * row, MIB):
+            queue.submit([request("write", offset + within, BLOCK) for within in range(0, MIB, BLOCK)])
+
+
 @story_alone(light_load=True, servers=1, drives=4, drive_size="64M")
 def half_refused(w, meanwhile=lambda: None):
     """Halves of a vhost-user guest's writes wait for room, while a snapshot is taken."""
     cluster = w.cluster
-    cluster.must("balancer", "pause")
-    w.stop_guest("steady")
-    cluster.must("volume", "delete", "steady")
-    w.new_volume("filler", "4G", w.host)
+    make_filler(w)
     with extra_volume(w, "v", 24 * MIB) as guest, w.during(w.record.full_drives):
-        # Objects are dealt to a volume's groups in turn, so this fills the drives of one group only.
-        row = len(cluster.json("volume", "show", "filler")["groups"]) * MIB
-        with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
-            for offset in range(0, 100 * row, row):
-                queue.submit([request("write", offset, MIB)])
-            for offset in range(100 * row, 106 * row, MIB):
-                queue.submit([request("write", offset + within, BLOCK) for within in range(0, MIB, BLOCK)])
+        fill_one_group(w)
         sending = w.spawn(guest.machine.submit, spanning_writes(24 * MIB), guest.machine.ring())
         sending.join(3)
         w.reached["writes that wait for room"] += sending.is_alive()
@@ -105,6 +113,35 @@ def half_refused(w, meanwhile=lambda: None):
 def half_refused_and_a_restart(w):
     """The same, and the gateway is killed while the snapshot waits."""
     half_refused(w, lambda: (w.cluster.kill("gateway1"), w.cluster.start(), time.sleep(5)))
+
+
+@story_alone(**half_refused.options)
+def half_refused_and_given_up(w):
+    """The same, but the guest ends while the snapshot waits, and the next one reads those bytes."""
+    cluster, shape = w.cluster, Shape(24 * MIB)
+    make_filler(w)
+    w.new_volume("v", shape.size, w.host)
+    old = boot(w, w.host, "v", ["blank"], shape=shape, frontend="vhost")
+    with w.during(w.record.full_drives):
+        fill_one_group(w)
+        sending = w.spawn(old.submit, spanning_writes(shape.size), old.ring())
+        sending.join(3)
+        w.reached["writes that wait for room"] += sending.is_alive()
+        taking = w.spawn(snapshots.take, w, old, "v@half")
+        time.sleep(2)
+        old.end()
+        if w.chance():
+            cluster.kill("gateway1")
+            cluster.start()
+        new = Machine(w, w.host, "v", shape, program=w.random.choice(["qemu", "tool"]))
+        booting = w.spawn(new.start, ["crash", old.boot_index])
+        booting.join(5)
+        cluster.insist("volume", "delete", "filler", "--force")
+        w.wait_for(booting, "the next guest once there is room")
+        w.wait_for(taking, "a snapshot once there is room")
+        snapshots.read(w, "v@half", shape)
+        time.sleep(3)
+    finish(w, new)
 
 
 @story_alone(light_load=True, unshare=True)

@@ -168,7 +168,7 @@ class History:
     def check_image(self, image, latest):
         """For a whole disk as it was at some time before `latest`, yields (block, value, omitted).
 
-        `omitted` lists the successful changes that are certainly newer than what the image has. It
+        `omitted` lists the changes that did not fail, and are certainly newer than what the image has. It
         is None if the image has something that was never written, or is torn.
         """
         for block, value in enumerate(image):
@@ -179,7 +179,7 @@ class History:
             for sector in self.sectors(block, [value]):
                 changes, shown = self.changes_to(block, sector), sector_of(value, sector)
                 ends = [c.end for c in changes if written(c) == shown and c.start < latest]
-                newer = ends and [c for c in changes if c.succeeded and c.start > max(ends)]
+                newer = ends and [c for c in changes if not c.error and max(ends) < c.start < NEVER]
                 yield block, value, newer if ends else None
 
     def check_crash_image(self, name, image, earliest, latest):

@@ -4,7 +4,7 @@ import time
 from contextlib import contextmanager
 
 from cluster import wait_until
-from copy_stories import cold_volume
+from copy_stories import cold_volume, cut_site_with_writes_on
 from faults import (
     any_server,
     comes_true,
@@ -101,3 +101,17 @@ def limping_witnesses(w):
         start_all_but(w, counted[0])
         w.expect_service(f"after limps and a cut, without {counted[0]}")
         cluster.start()
+
+
+@story_alone(light_load=True)
+def hung_witnesses(w):
+    """All drives but one server's hang for the last second before a cut. That server does not return."""
+    w.cluster.must("balancer", "pause")
+    with cold_volume(w, 96 * MIB) as (guest, *_):
+        for server in shuffled(w, w.cluster.named("server"))[:4]:
+            wait_until(guest.is_up, "the guest to boot")
+            cut_site_with_writes_on(w, guest, [server])
+            start_all_but(w, server)
+            w.expect_service(f"after hung drives and a cut, without {server}")
+            w.cluster.start()
+            w.cluster.wait_healthy()

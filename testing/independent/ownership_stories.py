@@ -388,7 +388,7 @@ def twin_comes_and_goes(w):
 
 
 @story_alone(sync_method="barrier")
-def lost_memory(w, only_its_file=False):
+def lost_memory(w, harm_its_file=None):
     """Retained writes are removed while their gateway is down. Their guest must not be told that all is well."""
     cluster, host = w.cluster, w.other_hosts[0]
     old, folder = new_machine(w, host), retain_dir(w, host.gateway)
@@ -398,9 +398,9 @@ def lost_memory(w, only_its_file=False):
     cluster.kill(host.gateway)
     old.boot.deposed = time.monotonic()
     files = [path for path in folder.rglob("*") if path.is_file()]
-    cluster.erase(max(files, key=os.path.getsize) if only_its_file else folder)
+    harm_its_file(max(files, key=os.path.getsize)) if harm_its_file else cluster.erase(folder)
     cluster.start()
-    if only_its_file and comes_true(lambda: cluster.json("volume", "show", old.volume)["failure"], 15):
+    if harm_its_file and comes_true(lambda: cluster.json("volume", "show", old.volume)["failure"], 15):
         w.spawn(old.submit, [request("flush")]).join(3)
         cluster.insist("volume", "detach", old.volume, "--force")  # As the failure advises.
     offer(w, host, old.volume)
@@ -412,7 +412,23 @@ def lost_memory(w, only_its_file=False):
 @story_alone(sync_method="barrier")
 def lost_file(w):
     """The same, but only that volume's file of them is removed."""
-    lost_memory(w, only_its_file=True)
+    lost_memory(w, w.cluster.erase)
+
+
+@story_alone(light_load=True, sync_method="barrier")
+def zeroed_file(w):
+    """The same, but that file is overwritten with zeros: all of it, its start, or all but its start."""
+    for part in (slice(None), slice(BLOCK), slice(64, None), slice(BLOCK, None), slice(16 * BLOCK, None)):
+
+        def zero(file):
+            w.cluster.note(f"zeros in {part} of {file}")
+            data = bytearray(file.read_bytes())
+            data[part] = bytes(len(data[part]))
+            with open(file, "r+b") as opened:
+                opened.write(data)
+
+        lost_memory(w, zero)
+        w.cluster.wait_healthy()
 
 
 @story_alone(light_load=True, sync_method="barrier", set=["gateway.lanes=16"])

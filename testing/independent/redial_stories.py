@@ -4,10 +4,11 @@ import time
 from contextlib import contextmanager
 
 import snapshots
-from cluster import GONE, QUICKLY
-from faults import by_hand, shuffled, story, story_alone
+from cluster import GONE, QUICKLY, tls_context
+from faults import by_hand, retain_dir, shuffled, story, story_alone
 from guest import Machine
 from ownership_stories import boot, boot_after, finish, new_machine, run, try_everything
+from queues import TcpQueue
 from workload import DENSE, cover, request, spread
 
 
@@ -67,11 +68,14 @@ def late_redial(w):
 
 
 @story
-def deposed_while_away(w):
+def deposed_while_away(w, frontend="nbd", loses_memory=False):
     """A disk is taken by force while its gateway is down. Its guest must then get errors, and not wait."""
     cluster, (here, there) = w.cluster, shuffled(w, w.other_hosts)
-    old = new_machine(w, here)
+    here = w.host if frontend == "tcp" else here
+    old = new_machine(w, here, frontend=frontend)
     cluster.kill(here.gateway)
+    if loses_memory:
+        cluster.erase(retain_dir(w, here.gateway))
     old.boot.deposed = time.monotonic()
     cluster.insist("volume", "attach", old.volume, "--force", "--gateway", there.gateway)
     new = boot_after(w, old, there)
@@ -81,6 +85,83 @@ def deposed_while_away(w):
     try_everything(w, old)
     old.end()
     finish(w, new)
+
+
+@story_alone(light_load=True)
+def deposed_over_tcp(w):
+    """The same, for a TCP client."""
+    deposed_while_away(w, frontend="tcp")
+
+
+@story_alone(light_load=True)
+def deposed_without_memory(w):
+    """The same, on a host that loses its shared memory meanwhile."""
+    deposed_while_away(w, loses_memory=True)
+
+
+@story_alone(light_load=True)
+def removed_note(w):
+    """A disk is rolled back by force while its gateway is down, and somebody removes the note of its guest."""
+    cluster, host = w.cluster, w.other_hosts[0]
+    for when in ("before the kill", "after the kill", "after the rollback"):
+        old = new_machine(w, host)
+        name = outdate(w, old)
+
+        def remove_notes(now):
+            for note in list(retain_dir(w, host.gateway).rglob("*.resident")) if now == when else []:
+                cluster.erase(note)
+                w.reached["notes removed"] += 1
+
+        remove_notes("before the kill")
+        cluster.kill(host.gateway)
+        remove_notes("after the kill")
+        old.boot.deposed = time.monotonic()
+        cluster.insist("volume", "detach", old.volume, "--force")
+        cluster.insist("snapshot", "rollback", name)
+        cluster.start()
+        time.sleep(2)
+        cluster.kill(host.gateway)
+        remove_notes("after the rollback")
+        cluster.start()
+        cluster.insist("volume", "attach", old.volume, "--gateway", host.gateway)
+        try_for_a_while(w, old)
+        finish(w, boot(w, host, old.volume, ["snapshot", name]))
+
+
+@story_alone(light_load=True)
+def bare_name_over_tcp(w):
+    """An administrator's TCP client gives bare names, which pass to another volume and snapshot. It reconnects."""
+    cluster, tls = w.cluster, tls_context(w.cluster.folder / "credentials/admin-root.pem")
+
+    def is_served(queue):
+        w.spawn(queue.submit, reads := spread("read", DENSE.size)).join(5)
+        return any(read.succeeded for read in reads)
+
+    def make():
+        w.new_volume("named", DENSE.size, w.host)
+        cluster.insist("snapshot", "create", "named@s")
+        cluster.insist("volume", "uri", "named@s")
+
+    make()
+    for restarts in (False, True):
+        with Machine(w, w.host, "named", program="tool") as client:
+            names = "named", "named@s"
+            queues = [TcpQueue(client.process, name, DENSE, cluster.nbd_address, lambda: tls) for name in names]
+            served = [queue for queue in queues if is_served(queue)]  # To refuse a bare name is fair.
+            w.reached["bare names that were served"] += len(served)
+            for queue in served:
+                queue.close()
+            cluster.insist("volume", "delete", "named", "--with-snapshots", "--force", done=GONE)
+            if restarts:
+                w.cut("gateway1")
+                cluster.start()
+            make()
+        with Machine(w, w.host, "named", program="tool") as client:  # The gateway sees only the connection.
+            for queue in served:
+                queue.process = client.process
+                if is_served(queue):
+                    w.complain("ownership", f"a TCP client of {queue.export} went on with the next of that name")
+    cluster.insist("volume", "delete", "named", "--with-snapshots", "--force", done=GONE)
 
 
 @contextmanager

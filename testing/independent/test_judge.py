@@ -143,6 +143,7 @@ class DoctoredHistories(unittest.TestCase):
         expect([ZEROS, ZEROS], [1, ZEROS], write(1, 21, 22))
         expect([1, ZEROS], [ZEROS, 2], write(1, 11, 12), write(2, 13, 14, block=1))
         expect([1, 1], [1, ZEROS], write(1, 11, 12, blocks=2))
+        expect([1, 1], [1, ZEROS], write(1, 11, NEVER, blocks=2))
 
     def test_a_snapshot_lacks_a_saved_write_after_its_host_died(self):
         def make(fua):

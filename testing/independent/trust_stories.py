@@ -1,5 +1,6 @@
 """Stories about credentials, and about clients that send nonsense."""
 
+import json
 import shutil
 import socket
 import time
@@ -222,3 +223,45 @@ def deaf_client(w):
         time.sleep(20)
         w.expect_service("beside a client that reads no replies")
         connections.close()
+
+
+@story
+def tokens(w):
+    """A token can look and not touch. One that is altered is worth nothing, nor is one whose credential is revoked."""
+    cluster, name = w.cluster, w.new_name("viewer")
+    cluster.must("credential", "issue", "read-only", name)
+    status, text = cluster.ask("manager1", "POST", "/v1/tokens", {"seconds": 600}, f"read-only-{name}")
+    require(0 < status < 300, f"no token was given: {status} {text}")
+    token = json.loads(text)["token"]
+
+    def allows(token, *attempt):
+        return any(0 < cluster.ask(it, *attempt, credential=None, token=token)[0] < 300 for it in cluster.named("manager"))
+
+    if not allows(token, "GET", "/v1/status"):
+        w.complain("service", "a token cannot read the status")
+    attempts = [("GET", "/v1/audit"), ("GET", "/v1/credentials"), ("DELETE", "/v1/volumes/idle")]
+    attempts += [("POST", "/v1/volumes/idle/detach", {"force": True}), ("POST", "/v1/tokens", {"seconds": 600})]
+    for attempt in attempts:
+        if allows(token, *attempt):
+            w.complain("trust", f"a token was allowed {attempt}")
+    for at in range(0, len(token) - 2, 7):
+        if allows(token[:at] + "12"[token[at] == "1"] + token[at + 1 :], "GET", "/v1/status"):
+            w.complain("trust", f"a token works with its character {at} changed")
+    cluster.insist("credential", "revoke", f"read-only-{name}")
+    if not comes_true(lambda: not allows(token, "GET", "/v1/status"), 10):
+        w.complain("trust", "a token has outlived its credential")
+
+
+@story
+def bandwidth_limit(w):
+    """A volume is held to its bandwidth, over both ways in together."""
+    with extra_volume(w, w.new_name("v"), DENSE.size) as guest:
+        w.cluster.insist("volume", "limit", guest.volume, "--bandwidth", "4M")
+        time.sleep(3)
+        start, ways = time.monotonic(), {"read": None, "write": guest.machine.ring()}
+        batches = {kind: [request(kind, n * MIB, MIB) for n in range(8)] for kind in ways}
+        for thread in [w.spawn(guest.machine.submit, batches[kind], way) for kind, way in ways.items()]:
+            w.wait_for(thread, "requests under a limit")
+        if time.monotonic() - start < 3.3:  # The last request, and a tenth of a second, need not be paid for.
+            w.complain("trust", f"16 MiB took {time.monotonic() - start:.1f} s at a limit of 4 MiB a second")
+        w.cluster.insist("volume", "limit", guest.volume, "--bandwidth", "0")

@@ -179,8 +179,6 @@ class World:
         """Ends a round: all must be healthy, and everything is listed and read back."""
         self.cluster.start()
         self.expect_service("with everything running")
-        if self.cluster.was_overruled:
-            self._discard_newer()
         self.cluster.wait_healthy()
         self.tenants_may_act.clear()
         for tenant in self.tenants:
@@ -197,21 +195,6 @@ class World:
         for tenant in self.tenants:
             tenant.busy.release()
         self.tenants_may_act.set()
-
-    def _discard_newer(self):
-        """A drive that returns after `trust-survivor` may have unsaved writes, and then waits for the operator.
-
-        Giving them up must lose nothing, so the judge excuses nothing for it.
-        """
-
-        def is_healthy():
-            if self.cluster.status()["groups_with_newer_copy"]:
-                self.reached["copies given up after trust-survivor"] += 1
-                self.cluster.run("accept-loss", "--discard-newer", "--all", "--yes")
-            return not self.cluster.run("wait", "healthy", "--timeout", "5s").returncode
-
-        wait_until(is_healthy, "health after trust-survivor")
-        self.cluster.was_overruled = False
 
     def _read_back(self):
         for owner in [self, *self.tenants]:

@@ -37,6 +37,7 @@ pub const CLUSTER: ClusterId = ClusterId(1);
 /// Far more than any seed needs. Beyond it, something feeds on itself.
 const MAX_EVENTS: u64 = 30_000_000;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum Event {
     Run(Pid),
     Network(network::Event),

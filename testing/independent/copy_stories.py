@@ -659,27 +659,44 @@ def cut_off_write(w):
         obey_until_served(w, "trust-survivor")
 
 
-@story_alone(light_load=True, racks=5, servers=1, set=["manager.urgent-grace=10m"])
+@story_alone(light_load=True, racks=5, servers=1, set=["manager.urgent-grace=10m"], ends_stalled=True)
 def witness_named_again(w):
-    """Two standbys pause in turn, so the first is a witness again. Then both counted copies die."""
-    cluster = w.cluster
+    """A group's two standbys pause in turn, so the first is its witness again. Then both counted copies die.
+
+    Other groups may be left with too few drives, so only this one is written and read.
+    """
+    cluster, servers = w.cluster, w.cluster.named("server")
     cluster.must("balancer", "pause")
-    with cold_volume(w, 96 * MIB) as (guest, _, (out, *dead)):
-        w.cut(out)
+    w.stop_guest("steady")
+    guest = w.new_guest("cold", Shape(192 * MIB), queues=0)
+    objects = range(0, guest.shape.size, len(cluster.json("volume", "show", "cold")["groups"]) * MIB)
+
+    def save(*places):
+        w.complete("cold", writes := [request("write", offset, length, fua=True) for offset, length in places])
+        return writes[0]
+
+    out, *dead = shuffled(w, list(holders(w, save(*[(offset, MIB) for offset in objects]))))
+    w.cut(out)
+    time.sleep(3)
+    first = [server for server in holders(w, save(*[(offset, MIB) for offset in objects])) if server not in dead]
+    require(len(first) == 1, f"the group's witnesses are {first}")
+    second = [server for server in servers if server not in (out, *dead, *first)]
+    with slowed(w, servers, w.random.choice([100_000, 200_000])):
+        for turn in range(turns := w.random.randint(2, 4)):
+            with frozen(w, *(second if turn % 2 else first)):
+                save((turn * BLOCK, BLOCK))
+            time.sleep(w.random.choice([0, 0.5, 2]) * (turn + 1 < turns))
+        destroy(w, *dead)
+    cluster.start()
+    reading = w.send("cold", [request("read", offset, MIB) for offset in objects])
+
+    def is_read():
         time.sleep(2)
-        witnesses = [server for server in holders(w, fill(w, guest)[0]) if server not in dead]
-        require(len(witnesses) == 1, f"the block's witnesses are {witnesses}")
-        others = [server for server in cluster.named("server") if server not in (out, *dead, *witnesses)]
-        with slowed(w, cluster.named("server"), 200_000):
-            for turn in range(w.random.randint(2, 4)):
-                with frozen(w, *(others if turn % 2 else witnesses)):
-                    w.complete(guest.volume, [request("write", turn * BLOCK, BLOCK)], [request("flush")])
-                time.sleep(w.random.choice([0, 0.5, 2]))
-            w.complete(guest.volume, [request("write", 9 * BLOCK, BLOCK)], [request("flush")])
-            require(not says(w, "no witness"), "some group has no witness")
-            destroy(w, *dead)
-        cluster.start()
-        obey_until_served(w, "trust-survivor", or_confirm=True)
+        confirm_if_asked(w)
+        cluster.run("trust-survivor", "--all", "--yes")
+        return not reading.is_alive()
+
+    wait_until(is_read, "a group whose old copy and witnesses have every write")
 
 
 @story_alone(light_load=True, servers=1, ends_stalled=True)

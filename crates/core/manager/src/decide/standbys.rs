@@ -83,6 +83,9 @@ impl<'a> Candidates<'a> {
         options.extend(self.best_of_each_rack(group, copyset));
         // The sort is stable, so among equals the present standbys come first.
         options.sort_by_key(|&drive| (!group.is_witness(drive), fit(view, group, drive)));
+        // One that limps stays if there is no other. A group with none would let a slow copy go.
+        options
+            .extend(group.pure_standbys().filter(|&it| view.map.is_limping(it) && view.is_up(it)));
         let mut chosen: Vec<DriveId> = Vec::new();
         for drive in options {
             let is_apart = chosen.iter().all(|&it| view.map.rack(it) != view.map.rack(drive));

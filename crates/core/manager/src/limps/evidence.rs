@@ -109,8 +109,23 @@ impl Pool {
                 }
             }
         }
+        for host in slow_primaries.keys().filter(|it| !self.is_timed(it)) {
+            slow_paths.extend(self.slowest_path_of(host, slow_primaries[host]));
+        }
         slow_paths.retain(|path| path.evidence.per_mille >= LEAST_FOR_A_PATH);
         accused.into_values().chain(slow_paths).collect()
+    }
+
+    fn is_timed(&self, host: &Host) -> bool {
+        self.as_follower.get(host).is_some_and(|paths| paths.values().any(Series::is_steady))
+    }
+
+    /// Nobody times a server that leads all its busy groups, and its own word convicts nobody. But a slow
+    /// path moves those primaries, and then others time it.
+    fn slowest_path_of(&self, host: &Host, finding: Finding) -> Option<Finding> {
+        let paths = self.as_primary[host].iter().map(|(&rack, it)| (rack, it.total().lateness()));
+        let (from, _) = paths.max_by(|a, b| a.1.total_cmp(&b.1))?;
+        Some(Finding { limper: Limper::Path { from, server: host.server }, ..finding })
     }
 
     /// Whether this server's own writes to two racks are slow enough to explain the finding.

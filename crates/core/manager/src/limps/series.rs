@@ -120,6 +120,11 @@ impl Series {
         self.0.iter().any(|round| !round.is_empty())
     }
 
+    /// Whether it covers enough rounds to convict on.
+    pub fn is_steady(&self) -> bool {
+        self.0.iter().filter(|round| !round.is_empty()).count() >= DOUBTFUL_ROUNDS
+    }
+
     pub fn total(&self) -> Counts {
         self.0.iter().sum()
     }

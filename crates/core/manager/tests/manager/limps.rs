@@ -165,17 +165,33 @@ fn a_server_that_only_one_rack_writes_to_is_convicted_by_its_own_timings() {
 
 /// It leads every group that is written, so nobody else times it, and its own word convicts nobody.
 #[test]
-#[should_panic(expected = "the limping server is not found")]
-fn known_bug_a_limping_server_that_leads_all_its_busy_groups_is_not_found() {
+fn a_limping_server_that_leads_all_its_busy_groups_is_led_from_elsewhere_and_then_found() {
     let mut world = World::healthy(3, 6, 1);
     let both_followers_wait =
         Lateness { on_the_way: Stage { late: QUICK.late, ..LATE }, ..PUNCTUAL };
-    run(&mut world, 30, &|from, to, _| match (from, to) {
+    run(&mut world, 10, &|from, to, _| match (from, to) {
         (0, 1..) => both_followers_wait,
         (1.., 0) => Lateness::default(),
         _ => PUNCTUAL,
     });
-    assert!(!blamed(&mut world).is_empty(), "the limping server is not found");
+    assert_eq!(blamed(&mut world), [(LimpKind::Path, "from rack rack2 to server server0".into())]);
+    assert_eq!(copies_out(&world), 0);
+    let drive = world.servers[0].bays[0].drive;
+    assert!(world.groups().iter().all(|group| group.members[0].drive != drive));
+    run(&mut world, 10, &|from, to, _| match (from, to) {
+        (0, _) | (2 | 5, 0) => Lateness::default(),
+        _ => only_if(to == 0, SLOW_WAY),
+    });
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+}
+
+/// A primary that finds no standby at all lets a slow copy go without a witness.
+#[test]
+fn a_standby_that_limps_stays_if_there_is_no_other() {
+    let mut world = World::healthy(4, 4, 1);
+    run(&mut world, 10, &|_, to, _| only_if(to == 0, SLOW_DRIVE));
+    assert_eq!(blamed(&mut world), [(LimpKind::Drive, "server0:slot0".into())]);
+    assert!(world.groups().iter().all(|group| group.pure_standbys().count() == 1));
 }
 
 #[test]

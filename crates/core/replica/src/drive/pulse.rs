@@ -15,6 +15,8 @@ use holdfast_drive::{Buffer, Completion, Operation, Request};
 const PROBE_AFTER: Duration = Duration::from_millis(200);
 /// Counted from the first probe. The rest of the second is for the news to reach the gateways.
 const SILENT_AFTER: Duration = Duration::from_millis(650);
+/// Drives that hang at one moment are probed at different ones. All are past this before the first is silent.
+const FALTERS_AFTER: Duration = Duration::from_millis(400);
 const MOST_PROBES: usize = 16;
 /// A store's own tags are small.
 const FIRST_TAG: u64 = 1 << 48;
@@ -121,6 +123,11 @@ impl Pulse {
 
     pub fn is_silent(&self, now: Time) -> bool {
         self.owed_since.is_some_and(|since| now - since >= SILENT_AFTER)
+    }
+
+    /// When it will be about to fall silent, unless it answers first.
+    pub fn falters_at(&self) -> Option<Time> {
+        self.owed_since.map(|since| since + FALTERS_AFTER)
     }
 
     pub fn wake_at(&self, now: Time) -> Time {

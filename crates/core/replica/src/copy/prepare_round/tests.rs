@@ -181,3 +181,32 @@ fn an_excused_witness_stays_until_another_can_take_its_place() {
         assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), Some(vec![witness]));
     }
 }
+
+/// The third drive is a counted copy or a witness. It is late with its writes, or with its answer.
+#[test]
+fn a_slow_drive_is_let_go_without_a_witness_only_once_it_is_gone_or_stuck() {
+    let ends: [fn(&mut Fixture, &mut PrepareRound, DriveId); 3] = [
+        |it, _, third| it.suspect(third),
+        |_, round, third| round.record_unavailable(third),
+        |it, _, _| it.pass(it.shared.timing.patience()),
+    ];
+    for (third, has_answered) in [(C, true), (C, false), (W, true), (W, false)] {
+        for end in ends {
+            let (mut it, mut round) =
+                if third == C { start(&[A, B, C], &[]) } else { start(&[A, B], &[W]) };
+            let (mut resting, slow) = (answer(W), Vec::from_iter(has_answered.then_some(third)));
+            resting.info.resting = true;
+            (third == C).then(|| round.record(resting));
+            has_answered.then(|| round.record(answer(third)));
+            it.pass(it.shared.timing.silence * 2);
+            let choose = |it: &mut Fixture, round: &mut PrepareRound| {
+                round.witnesses_for(&mut it.cx(), &[A, B], None, &slow);
+                [A, B].into_iter().for_each(|drive| round.record(answer(drive)));
+                round.witnesses_for(&mut it.cx(), &[A, B], None, &slow)
+            };
+            assert_eq!(choose(&mut it, &mut round), None);
+            end(&mut it, &mut round, third);
+            assert_eq!(choose(&mut it, &mut round), Some(vec![]));
+        }
+    }
+}

@@ -1,14 +1,16 @@
 use holdfast_wire::catalog::{Entry, Subject};
-use holdfast_wire::peer::{Body, Follow, Order, Reserve};
+use holdfast_wire::peer::{Body, Follow, Order, ReplicaInfo, Reserve};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::*;
-use crate::context::fixture::{A, B, C, Fixture, INSTANT, record};
+use crate::context::fixture::{A, B, C, Fixture, INSTANT, W, record};
 use crate::context::{Found, Purpose};
 use crate::copy::member::Damage;
+use crate::copy::prepare_round::Answer;
 use crate::copy::primary::cataloguer::Cataloguer;
 use crate::copy::primary::checks::Checks;
 use crate::copy::primary::need::{Need, Survey};
+use crate::copy::primary::roster::Roster;
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
 const EARLIER: Epoch = Epoch { config: 1, round: 1 };
@@ -579,4 +581,41 @@ fn a_check_is_answered_by_a_round_that_began_after_it_and_that_every_awaited_cop
     assert_eq!(hear(&mut checks, &[(B, 1)]), (vec![A, B], 1));
     assert_eq!(hear(&mut checks, &[(A, 2), (B, 1)]), (vec![], 0));
     assert_eq!(hear(&mut checks, &[(B, 2)]), (vec![], 3));
+}
+
+/// `C` is on probation, and takes `delay` longer than the others over each write. Gives the first proposal.
+fn proposal_beside_a_slow_copy(delay: u32, standby_rests: bool) -> Option<Vec<DriveId>> {
+    let mut rig = Rig::new(&[A, B, C]);
+    let record = &mut rig.it.route.record;
+    (record.on_probation, record.excused) = (Some(C), vec![C]);
+    let mut roster = Roster::new(&rig.it.cx());
+    for sequence in 1..=20 {
+        rig.append();
+        [A, B].into_iter().for_each(|drive| _ = rig.ack(drive, sequence, sequence));
+        for _ in 0..delay / 10 {
+            rig.it.pass(Duration::from_millis(10));
+            roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+            for (drive, body) in rig.it.sent() {
+                let Body::Poll { nonce, .. } = body else { continue };
+                let info =
+                    ReplicaInfo { resting: drive == W && standby_rests, ..Default::default() };
+                let answer = Answer { drive, incarnation: None, info };
+                roster.handle_answer(&mut rig.it.cx(), &mut rig.sequencer, nonce, answer);
+            }
+            if let Some((counted, witnesses)) = rig.it.proposed() {
+                return Some([counted, witnesses].concat());
+            }
+        }
+        rig.ack(C, sequence, sequence);
+    }
+    None
+}
+
+#[test]
+fn a_limping_copy_is_waited_for_until_a_witness_can_take_its_place_or_it_is_stuck() {
+    for delay in [10, 200, 1500] {
+        assert_eq!(proposal_beside_a_slow_copy(delay, false), Some(vec![A, B, W]));
+        assert_eq!(proposal_beside_a_slow_copy(delay, true), None);
+    }
+    assert_eq!(proposal_beside_a_slow_copy(2000, true), Some(vec![A, B]));
 }

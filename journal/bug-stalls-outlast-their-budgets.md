@@ -12,19 +12,14 @@ just as a group's record changed. The new `untimely` profile strikes at that mom
 
 `testing/plant/bugs.txt` names the test of each.
 
-Of 2,200 `untimely` seeds, 4 failed before these changes and 1 after. That one is the first of the open bugs below.
+Of 2,200 `untimely` seeds, 4 failed before these changes and 1 after. That one is the first of the two below.
 
 **The cost.** A drive that one group drops twice within half a second now rests for 3.6 s.
 
 **The review** could not break the withheld vote, which is answered exactly as a delayed repeat of the question would be. It found that a missing link would now have been a
 panic in the gateway, where it had been tolerated. It is tolerated again.
 
-## Still open
-
-- **A drive that hangs or slows while its group is peering gets 450 ms** (30020027304, 30069007843), because nothing shows whether it has hung or has much to sync.
-  What one shard has found, another does not know, so a guest can wait for two groups in turn. A shorter wait would drop sound copies after every power cut. The cure is
-  for a copy to report progress as it syncs. The test is `known_bug_a_drive_that_hangs_while_its_group_peers_is_waited_for_too_long`.
-- **A server that leads all its busy groups is timed by nobody** (30072010015). Its own timings show it, but once it was left out they would stop, so it would return and relapse
-  until it was rebuilt. And a primary's own word has convicted the innocent before. The test is `known_bug_a_limping_server_that_leads_all_its_busy_groups_is_not_found`.
+Two more were fixed later: [a drive that hangs while its group peers](bug-drive-hangs-while-its-group-peers.md) (30020027304, 30069007843), and
+[a server that leads all its busy groups](bug-limping-leader-is-timed-by-nobody.md) (30072010015).
 
 Seed 30039011574 is no bug: etcd took up to 18 ms for each of several changes that had to follow one another.

@@ -89,6 +89,7 @@ fn a_stall_is_declared_only_once_the_standbys_have_had_their_say() {
 fn a_standby_becomes_a_witness_unless_it_is_resting_slow_excused_or_gone() {
     let choose = |change: fn(&mut Fixture, &mut Answer), too_slow: &[DriveId]| {
         let (mut it, mut round) = start(&[A, B, C], &[]);
+        round.record_unavailable(C);
         assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B, C], None, &[]), Some(vec![]));
         assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), None);
         let mut said = answer(W);
@@ -112,6 +113,7 @@ fn a_standby_becomes_a_witness_unless_it_is_resting_slow_excused_or_gone() {
 fn a_member_is_a_witness_even_if_slow_where_no_write_could_do_without_it() {
     let (mut it, mut round) = start(&[A, B], &[]);
     [C, W].into_iter().for_each(|drive| round.record(answer(drive)));
+    round.record_unavailable(B);
     let mut choose = |counted: &[DriveId], too_slow: &[DriveId]| {
         round.witnesses_for(&mut it.cx(), counted, Some(C), too_slow).unwrap()
     };

@@ -1,0 +1,26 @@
+# Slow drives left a group without a witness
+
+The same fix ends the stories `wandering-limps` and `hung-witnesses` of the independent check.
+
+**How it showed.** One copy limped and was left out. Both standbys turned slow too. The power went, one of the two counted copies did not return,
+and the group needed `trust-survivor`. Nothing was lost, but one drive that does not return is promised to need no operator.
+
+**The cause.** Whoever dropped a slow drive looked for a witness, and went on without one if none was fit. So slowness alone took a group from three drives to two.
+There were three ways to that: a slow copy or witness was dropped, a copy was put on probation, or a witness that other groups had dropped twice said that it was resting.
+
+**The fix.** All proposals choose their witnesses in one function, and the rule is there: a drive that is merely slow is let go only for a witness.
+It is no longer merely slow once its server is silent, its server has withdrawn it, or it has held up one write for 1.8 s. Beside that:
+
+- A rest keeps a drive from new duties, and no longer ends that of a witness.
+- Managers keep naming a limping standby if there is no other. A group with no standby at all still drops a slow copy, since a cluster of three drives could never do so otherwise.
+- Drives that hang together are withdrawn up to 200 ms apart. Meanwhile they answered questions, which needs no I/O, and so were dropped one by one, for configs that
+  never served. A drive that has ignored its probes for 400 ms now does not answer.
+
+**What we did not do.** Taking a slow standby as a last resort would also keep three drives. But one that never finishes its delta would be named again and again, and each try stalls the group.
+
+**Tests.** `a_slow_drive_is_let_go_without_a_witness_only_once_it_is_gone_or_stuck`, `a_limping_copy_is_waited_for_until_a_witness_can_take_its_place_or_it_is_stuck`,
+`a_rest_does_not_end_the_duty_of_a_witness`, `a_drive_that_seems_to_have_hung_does_not_vote` and `a_standby_that_limps_stays_if_there_is_no_other`. Each has a planted bug.
+Three older tests dropped a copy with no witness although nothing said that it was gone. Two now say so, and the third has a standby.
+
+**The cost.** While no standby is fit, commits are as slow as the slowest of the three drives. A drive that hangs then stalls its guests until its server withdraws it, which
+takes up to 850 ms, where it was about 100.

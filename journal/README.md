@@ -130,6 +130,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
+- [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
 - [Failovers that fed themselves](bug-failovers-feed-themselves.md)
@@ -161,6 +162,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [An old image blocked its own succession](bug-late-survivor-old-image-blocks-succession.md)
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
+- [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
+- [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)

@@ -5,7 +5,20 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 
 OPEN_BUGS = {
     "early-destination": "a destination that started before its source gets EIO (G8)",
-    "limping-witnesses": "a group whose copy and standbys all limp saves to two drives, and may need an operator (L3)",
-    "wandering-limps": "the same, by chance (L3)",
     "managers-restart-in-the-dark": "managers wait for dark drives that no group needs (Q9)",
+    "hung-witnesses": "a group drops a witness that hangs, and may then need an operator (L3)",
+    "witness-named-again": "a group whose standbys pause in turn is left with no witness, or forgets a delta (D8)",
+    "failed-drives-return": "drives that had failed return, and confirm an old map (B1, C4)",
+    "newer-records-return": "a second rebuild of the map does not bring back the commands that the first lacked (C1)",
+    "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
+    "let-go-while-dark": "a returning drive erases the last good copy of a block (D8)",
+    "let-go-before-the-rot-is-seen": "the same (D8)",
+    "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
+    "old-receipt": "a gateway that was away for four epochs cannot prove a loss (D9)",
+    "zeroed-file": "retained writes that are overwritten with zeros are lost in silence (G1)",
+    "half-refused-and-given-up": "a snapshot keeps half of a write that was given up (S1)",
+    "removed-note": "a guest whose note is removed passes for a new one (O2)",
+    "bare-name-over-tcp": "a TCP client goes on with the next volume of its name (O2)",
+    "deposed-over-tcp": "a deposed TCP client waits instead of getting EIO (O2)",
+    "deposed-without-memory": "so does a guest whose host has lost its shared memory (O2)",
 }

@@ -15,5 +15,4 @@ The planted bugs are `versions-are-not-counted` and `horizon-covers-another-rebu
 
 **What was left.** The late transaction could still land on its *own* earlier revision. That has [since been fixed](bug-repeated-transaction-lands-in-two-etcds.md).
 
-Drives that were reported as failed can also work again, and confirm an old map: `known_bug_drives_that_had_failed_return_and_confirm_an_old_map`. The fix is to wait for
-failed drives until an operator gives them up. It was not tried, since a group that has lost two drives would then always need an operator in a small cluster.
+Drives that were reported as failed could also [work again, and confirm an old map](bug-failed-drives-confirm-an-old-map.md).

@@ -29,8 +29,8 @@ Above 1,024 drives, two thirds are asked to note a change, where a quarter were.
 
 **Tests.** `electorate::`, and `copysets::restarted_managers_do_not_wait_for_drives_that_no_group_needs`. The planted bugs are `empty-drives-have-no-vote`,
 `new-voters-count-at-once`, `next-electorate-overlooked` and `rebuild-needs-no-quorum`. The model in `testing/model/src/quorums.rs` has growth, removals,
-restores and forks, and fails if votes change unnoted, as moves made them. It was written after the code, and leaves out rebuilds and drives that are gone.
+restores and forks, and fails if votes change unnoted, as moves made them. It was written after the code, and [later](bug-failed-drives-confirm-an-old-map.md) got rebuilds and drives that fail.
 
 **The review** found that drained servers kept their votes, so that switching off three of six stopped every command. And a manager that could not hear an
 empty drive voted it out as fast as the others voted it in. Both are fixed and tested. New servers that are unplugged again while still empty keep
-their votes if they are half of all; [the limits](../docs/limits.md#half-of-the-servers-are-silent) say so.
+their votes if they are most of all; [the limits](../docs/limits.md#most-of-the-servers-are-silent) say so.

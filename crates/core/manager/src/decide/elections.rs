@@ -27,7 +27,9 @@ pub fn review(view: View, config: &Config, age: Duration) -> Option<Edit> {
     let is_overdue = |drive| view.absent_for(drive).min(age) >= config.rebuild_grace;
     let mut next = elect(view, &map.notices.given_up, is_overdue);
     let is_up = |drive| view.is_up(drive);
-    let was_up = |drive| is_up(drive) || view.absent_for(drive).min(age) < TIE_LASTS;
+    let is_just_gone_dark =
+        |drive| !view.is_gone(drive) && view.absent_for(drive).min(age) < TIE_LASTS;
+    let was_up = |drive| is_up(drive) || is_just_gone_dark(drive);
     if Tally::new(&next, is_up).is_tie() {
         let known = map.electorate.casting_vote.filter(|&it| is_up(it));
         let first = next.voters().map(|it| it.drive).find(|&it| is_up(it));

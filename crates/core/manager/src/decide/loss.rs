@@ -215,6 +215,9 @@ pub fn accept(
 
 fn check_is_lost(view: View, group: &GroupRecord, request: &AcceptLoss) -> Result<(), Error> {
     let id = group.id;
+    // Any new config makes a stalled group peer again, and a manager may just have added a member.
+    let is_peering =
+        |it| view.is_up(it) && matches!(view.copy(group, it), None | Some(CopyState::Peering));
     let why = match doubt(view, group) {
         Some(Doubt::Lost) => return Ok(()),
         Some(Doubt::Survivor(_)) if request.distrust_survivors => return Ok(()),
@@ -223,7 +226,7 @@ fn check_is_lost(view: View, group: &GroupRecord, request: &AcceptLoss) -> Resul
             "{id} has lost nothing, unless drive {drive} was restored from an image. Run \
              `holdfast trust-survivor {id}`, or add --distrust-survivors if it was"
         ),
-        None if !view.is_serving(group) && view.stall(id).is_none() => {
+        None if !view.is_serving(group) && group.members.iter().any(|it| is_peering(it.drive)) => {
             return Err(ErrorKind::Unavailable.because(format!(
                 "{id} has yet to say whether it has lost its history; try again, or see `holdfast status`"
             )));

@@ -30,6 +30,7 @@ pub use self::old_maps::{
 use crate::api::{GatewayStatus, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
+use crate::decide::quorum::Quorum;
 use crate::decide::{affected, lookup, visits, volumes};
 use crate::fleet::View;
 use crate::mirror::Refusal;
@@ -76,7 +77,7 @@ pub fn status(
     losses::examine_newer_copies(view, &mut status);
     examine_catalogs(view, &mut status);
     examine_accepted_losses(view, &mut status);
-    status.healthy = settled && groups_well;
+    status.healthy = settled && groups_well && view.has_quorum(Quorum::Read);
     examine_balance(view, &need, &mut status);
     assert!(status.healthy || !status.problems.is_empty(), "status gives no reason");
     status.problems.sort_by_key(|problem| problem.severity);

@@ -19,8 +19,8 @@ cannot be removed without the identity, whose loss was noticed already.
 | A second file beside each volume's | Whatever removes one is likely to remove both. |
 | Begin a new tenure | That would discard every other volume's retained writes. |
 
-**What is left.** Removing a guest's note by hand still makes the gateway take that guest for a new one
-(`known_bug_a_guest_whose_note_is_removed_passes_for_a_new_one`).
+**What was left.** Removing a guest's note by hand still made the gateway take that guest for a new one. That was
+[mended later](bug-zeros-pass-for-an-empty-memory.md).
 
 **Tests.** `gateway::a_volume_whose_retained_file_has_gone_fails_and_no_other_does` uses real processes. `a_region_that_has_been_removed_or_cut_short`
 catches `lost-region-unnoticed`. `identity::the_loss_of_one_volumes_retained_file_fails_that_volume` shows what the lane does about it.
@@ -30,4 +30,4 @@ file has gone needs a forced detach, even if the file held nothing.
 So a cleaner of temporary files that removes an idle volume's file now fails that volume at the next restart.
 
 **Review.** A reviewer read the fix, and found every point at which a kill could fall sound. A file of the right length that has been overwritten with zeros still
-passes for an empty one (`known_bug_a_retained_file_of_zeros_passes_for_an_empty_one`).
+passed for an empty one, until [a later fix](bug-zeros-pass-for-an-empty-memory.md).

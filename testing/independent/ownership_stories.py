@@ -388,7 +388,7 @@ def twin_comes_and_goes(w):
 
 
 @story_alone(sync_method="barrier")
-def lost_memory(w, only_its_file=False):
+def lost_memory(w, only_its_file=False, with_zeros=False):
     """Retained writes are removed while their gateway is down. Their guest must not be told that all is well."""
     cluster, host = w.cluster, w.other_hosts[0]
     old, folder = new_machine(w, host), retain_dir(w, host.gateway)
@@ -397,8 +397,11 @@ def lost_memory(w, only_its_file=False):
         w.cut("--servers")
     cluster.kill(host.gateway)
     old.boot.deposed = time.monotonic()
-    files = [path for path in folder.rglob("*") if path.is_file()]
-    cluster.erase(max(files, key=os.path.getsize) if only_its_file else folder)
+    lost = max(folder.rglob("*.retained"), key=os.path.getsize) if only_its_file else folder
+    if with_zeros:
+        lost.write_bytes(bytes(lost.stat().st_size))
+    else:
+        cluster.erase(lost)
     cluster.start()
     if only_its_file and comes_true(lambda: cluster.json("volume", "show", old.volume)["failure"], 15):
         w.spawn(old.submit, [request("flush")]).join(3)
@@ -413,6 +416,12 @@ def lost_memory(w, only_its_file=False):
 def lost_file(w):
     """The same, but only that volume's file of them is removed."""
     lost_memory(w, only_its_file=True)
+
+
+@story_alone(sync_method="barrier")
+def zeroed_file(w):
+    """The same, but that file is overwritten with zeros."""
+    lost_memory(w, only_its_file=True, with_zeros=True)
 
 
 @story_alone(light_load=True, sync_method="barrier", set=["gateway.lanes=16"])

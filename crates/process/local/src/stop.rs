@@ -9,6 +9,7 @@ use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use holdfast_drive::sim::{self, CutReport};
+use holdfast_runtime::gateway::is_memory_in_use;
 use rustix::process::Signal;
 
 use crate::process::{Process, wait_until};
@@ -129,19 +130,23 @@ impl LocalCluster {
 fn is_needed(path: &Path) -> bool {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| is_needed(&entry.path())),
-        Err(_) => {
-            path.exists() && !path.extension().is_some_and(|it| it == "lock" || it == "identity")
-        }
+        Err(_) => match path.extension().and_then(|it| it.to_str()) {
+            Some("lock" | "unused") => false,
+            Some("identity") => is_memory_in_use(path),
+            _ => path.exists(),
+        },
     }
 }
 
 /// The identity stays, or the gateway would take this for a loss of its memory under running guests.
-/// But it must no longer list the files that go.
+/// But it must no longer tell of the files and the guests that go.
 fn empty(path: &Path) -> io::Result<()> {
     match fs::read_dir(path) {
         Ok(mut entries) => entries.try_for_each(|entry| empty(&entry?.path())),
+        Err(_) if path.extension().is_some_and(|it| it == "identity") => {
+            fs::rename(path, path.with_extension("unused"))
+        }
         Err(_) if is_needed(path) => fs::remove_file(path),
-        Err(_) if path.exists() => fs::write(path, ""),
         Err(_) => Ok(()),
     }
 }

@@ -128,6 +128,9 @@ pub trait Region: Send {
     /// most [`Limits::region_bytes`](crate::Limits::region_bytes).
     fn resize(&mut self, length: usize) -> io::Result<()>;
 
+    /// Until this has succeeded, the next process does not find the bytes that were added.
+    fn confirm_length(&mut self) -> io::Result<()>;
+
     fn read(&self, offset: usize, into: &mut [u8]);
 
     fn write(&mut self, offset: usize, bytes: &[u8]);

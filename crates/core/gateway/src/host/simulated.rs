@@ -19,6 +19,7 @@ pub struct SimulatedHost(Arc<Mutex<Machine>>);
 #[derive(Default)]
 struct Machine {
     regions: BTreeMap<VolumeId, Vec<u8>>,
+    confirmed_lengths: BTreeMap<VolumeId, usize>,
     barred: BTreeSet<(GuestId, String)>,
     residents: BTreeSet<Resident>,
     lost_regions: BTreeSet<VolumeId>,
@@ -37,9 +38,13 @@ impl Machine {
     /// Counts one store that is about to happen.
     fn step(&mut self) {
         if self.stores_left == Some(0) {
-            let (regions, barred) = (self.regions.clone(), self.barred.clone());
-            let residents = self.residents.clone();
-            self.at_kill = Some(Box::new(Self { regions, barred, residents, ..Self::default() }));
+            self.at_kill = Some(Box::new(Self {
+                regions: self.regions.clone(),
+                confirmed_lengths: self.confirmed_lengths.clone(),
+                barred: self.barred.clone(),
+                residents: self.residents.clone(),
+                ..Self::default()
+            }));
         }
         self.stores_left = self.stores_left.and_then(|left| left.checked_sub(1));
     }
@@ -67,6 +72,7 @@ impl SimulatedHost {
         if let Some(at_kill) = machine.at_kill.take() {
             (machine.regions, machine.barred) = (at_kill.regions, at_kill.barred);
             machine.residents = at_kill.residents;
+            machine.confirmed_lengths = at_kill.confirmed_lengths;
         }
         machine.stores_left = None;
     }
@@ -104,6 +110,7 @@ impl SimulatedHost {
     pub fn lose_memory(&self) {
         let mut machine = self.machine();
         (machine.regions, machine.barred, machine.residents) = Default::default();
+        machine.confirmed_lengths.clear();
     }
 
     /// As when only this volume's file is removed.
@@ -124,10 +131,12 @@ impl Host for SimulatedHost {
     }
 
     fn open(&mut self, volume: VolumeId) -> io::Result<Box<dyn Region>> {
-        if self.machine().lost_regions.contains(&volume) {
+        let mut machine = self.machine();
+        if machine.lost_regions.contains(&volume) {
             return Err(io::ErrorKind::NotFound.into());
         }
-        self.machine().regions.entry(volume).or_default();
+        let length = machine.confirmed_lengths.get(&volume).copied().unwrap_or(0);
+        machine.regions.entry(volume).or_default().truncate(length);
         Ok(Box::new(SimulatedRegion { host: self.clone(), volume }))
     }
 
@@ -135,6 +144,7 @@ impl Host for SimulatedHost {
         let mut machine = self.machine();
         machine.step();
         machine.regions.remove(&volume);
+        machine.confirmed_lengths.remove(&volume);
         machine.lost_regions.remove(&volume);
     }
 
@@ -213,6 +223,15 @@ impl Region for SimulatedRegion {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.change(|region| region.resize(length, 0));
+        let mut machine = self.host.machine();
+        machine.confirmed_lengths.entry(self.volume).and_modify(|it| *it = length.min(*it));
+        Ok(())
+    }
+
+    fn confirm_length(&mut self) -> io::Result<()> {
+        let (length, mut machine) = (self.length(), self.host.machine());
+        machine.step();
+        machine.confirmed_lengths.insert(self.volume, length);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The bytes of a region: chunks of one page of descriptors and fifteen pages of data.
 //!
-//! Invariant: the label and each descriptor begin with a word that is zero until all the rest has
-//! been stored, so one committed word brings each to life and one ends it.
+//! Invariant: each record begins with a word that is [`BLANK`] until all the rest has been stored, so
+//! one committed word brings it to life and one ends it. No word is ever zero, so zeros are damage.
 
 use holdfast_block::{BLOCK_BYTES, ChecksumKey};
 use holdfast_map::MapReceipt;
@@ -12,7 +12,9 @@ use crate::Region;
 
 /// The last byte is the format's version.
 pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0") | (FORMAT as u64) << 56;
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
+/// The word of a place that holds no record.
+pub const BLANK: u64 = u64::from_le_bytes(*b"HF-BLANK");
 pub const CHUNK_SLOTS: usize = 15;
 pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
 /// The label comes before the first chunk's descriptors. Other chunks leave that space unused.
@@ -43,15 +45,24 @@ impl Label {
 const RECEIPT_OFFSETS: [usize; 2] = [512, 640];
 type ReceiptBytes = [u8; 64];
 
+/// Readies bytes that have been added at the end of a region.
+pub fn blank_from(region: &mut dyn Region, start: usize) {
+    let slots = start / CHUNK_BYTES * CHUNK_SLOTS..region.length() / CHUNK_BYTES * CHUNK_SLOTS;
+    let descriptors = slots.map(|slot| Slot(slot as u32).descriptor_offset());
+    let receipts = RECEIPT_OFFSETS.into_iter().filter(|_| start == 0);
+    descriptors.chain(receipts).for_each(|offset| region.commit(offset, BLANK));
+}
+
 /// Does nothing if the region has a receipt that is as new.
 pub fn store_receipt(region: &mut dyn Region, key: &ChecksumKey, receipt: MapReceipt) {
-    let mut places = RECEIPT_OFFSETS.map(|offset| (word_at(region, offset), offset));
+    let revision_at = |offset| Some(word_at(region, offset)).filter(|&it| it != BLANK);
+    let mut places = RECEIPT_OFFSETS.map(|offset| (revision_at(offset).unwrap_or(0), offset));
     places.sort_unstable();
     let [(_, older), (newest, _)] = places;
     if newest < receipt.version.revision {
         let mut bytes = ReceiptBytes::new_zeroed();
         postcard::to_slice(&receipt, &mut bytes).expect("a receipt has at most 34 bytes");
-        region.commit(older, 0);
+        region.commit(older, BLANK);
         store(region, key, older, receipt.version.revision, &bytes);
     }
 }
@@ -149,7 +160,7 @@ where
     let mut words = [U64::ZERO; 2];
     region.read(offset, words.as_mut_bytes());
     let [word, checksum] = words.map(U64::get);
-    if word == 0 {
+    if word == BLANK {
         return Ok(None);
     }
     let mut body = T::new_zeroed();
@@ -159,6 +170,7 @@ where
 }
 
 const _: () = {
+    assert!(BLANK & STAGED == 0);
     assert!(2 * WORD_BYTES + size_of::<Label>() <= RECEIPT_OFFSETS[0]);
     assert!(2 * WORD_BYTES + size_of::<ReceiptBytes>() <= RECEIPT_OFFSETS[1] - RECEIPT_OFFSETS[0]);
     assert!(RECEIPT_OFFSETS[1] + 2 * WORD_BYTES + size_of::<ReceiptBytes>() <= LABEL_BYTES);
@@ -206,6 +218,7 @@ mod tests {
             descriptor.as_bytes(),
             part.as_bytes(),
             places.as_bytes(),
+            BLANK.as_bytes(),
             &samples::<MapReceipt>(),
         ];
         check("retained-writes", FORMAT, &parts.concat());

@@ -20,7 +20,7 @@ use crate::context::{Context, Rare};
 use crate::stream::Contents;
 use crate::{GuestId, Region};
 pub use layout::FORMAT;
-use layout::{CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, MAGIC, Slot};
+use layout::{BLANK, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, MAGIC, Slot};
 pub use recovery::Remains;
 pub use staging::{Staged, WholeWrite};
 
@@ -92,7 +92,7 @@ impl Retention {
         self.slots = remains.region.as_ref().map_or(0, |r| r.length() / CHUNK_BYTES * CHUNK_SLOTS);
         self.region = remains.region;
         if let Some(region) = self.region.as_deref_mut() {
-            remains.torn.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
+            remains.torn.iter().for_each(|slot| region.commit(slot.descriptor_offset(), BLANK));
         }
         let taken = remains.writes.iter().map(|write| write.slot).chain(remains.staged.slots());
         let taken: BTreeSet<u32> = taken.map(|slot| slot.0).collect();
@@ -164,7 +164,7 @@ impl Retention {
 
     fn give_back(&mut self, slots: Slots) {
         let region = self.region.as_deref_mut().expect("slots are in a region");
-        slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
+        slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), BLANK));
         self.free.extend(slots);
     }
 
@@ -227,19 +227,22 @@ impl Retention {
             Some(region) => region,
             none => none.insert(cx.host.open(self.volume)?),
         };
-        if self.slots > 0 {
-            return region.resize(length);
+        // Whatever lies beyond has been dealt with, but its removal may have failed.
+        let start = self.slots / CHUNK_SLOTS * CHUNK_BYTES;
+        if region.length() > start {
+            region.resize(start)?;
         }
-        // Whatever is here has been dealt with, but its removal may have failed.
-        region.resize(0)?;
         region.resize(length)?;
-        let mut name = [0; 256];
-        name.iter_mut().zip(self.name.bytes()).for_each(|(to, from)| *to = from);
-        let [volume, generation, tenure] =
-            [self.volume.0, self.generation, cx.tenure.since].map(Into::into);
-        let label = Label { volume, generation, tenure, name };
-        layout::store(&mut **region, &cx.config.key, 0, MAGIC, &label);
-        Ok(())
+        layout::blank_from(&mut **region, start);
+        if start == 0 {
+            let mut name = [0; 256];
+            name.iter_mut().zip(self.name.bytes()).for_each(|(to, from)| *to = from);
+            let [volume, generation, tenure] =
+                [self.volume.0, self.generation, cx.tenure.since].map(Into::into);
+            let label = Label { volume, generation, tenure, name };
+            layout::store(&mut **region, &cx.config.key, 0, MAGIC, &label);
+        }
+        region.confirm_length()
     }
 
     /// Must be called before any write is kept under a new grant.

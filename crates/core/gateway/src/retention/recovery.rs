@@ -71,9 +71,8 @@ impl Remains {
             return Err(Garbled);
         }
         self.label = match layout::load::<Label>(region, key, 0)? {
-            None => return Ok(()),
             Some((MAGIC, label)) if label.volume.get() == volume.0 => Some(label),
-            Some(_) => return Err(Garbled),
+            _ => return Err(Garbled),
         };
         let mut outcome = layout::load_receipt(region, key).map(|receipt| self.receipt = receipt);
         for slot in (0..).map(Slot).take(region.length() / CHUNK_BYTES * CHUNK_SLOTS) {

@@ -439,33 +439,22 @@ fn the_loss_of_one_volumes_retained_file_fails_that_volume() {
     assert_eq!(ask_anew(&mut rig, NEWCOMER, read(0)), filled(0));
 }
 
-/// A region whose label is zero looks like one that was never written to.
+/// All of the file is zeroed, or one sector of it. Sixteen writes take two chunks.
 #[test]
-#[should_panic(expected = "a flush hides the loss")]
-fn known_bug_a_retained_file_of_zeros_passes_for_an_empty_one() {
-    let mut rig = Rig::new();
-    assert_eq!(rig.ask(write(0, 1)), DONE);
-    rig.groups[0].cut_power();
-    let mut region = rig.host.open(VOLUME).unwrap();
-    region.write(0, &vec![0; region.length()]);
-    rig.restart();
-    let flush = rig.begin(Request::Flush);
-    rig.save();
-    let (flushed, found) = (rig.answer(flush), rig.ask(read(0)));
-    assert!(flushed != DONE || found == filled(1), "a flush hides the loss");
-}
-
-/// The volume was taken by force and attached here again, so the guest must not go on.
-#[test]
-#[should_panic(expected = "a deposed guest goes on")]
-fn known_bug_a_guest_whose_note_is_removed_passes_for_a_new_one() {
-    let mut rig = Rig::new();
-    rig.host.set_program(GUEST, Program::BootedQemu);
-    let [note] = rig.host.residents()[..] else { panic!("there is one guest") };
-    rig.host.remove_resident(note);
-    rig.kill();
-    attach_anew(&mut rig, VOLUME);
-    assert!(ask_anew(&mut rig, GUEST, write(0, 1)) != DONE, "a deposed guest goes on");
+fn no_zeros_in_a_retained_file_pass_for_an_empty_place() {
+    let sectors = (0..128 << 10).step_by(512).map(|start| (start, 512));
+    for (start, length) in sectors.chain([(0, 128 << 10), (64 << 10, 64 << 10)]) {
+        let mut rig = Rig::new();
+        (0..16).for_each(|block| assert_eq!(rig.ask(write(block, 1)), DONE));
+        rig.groups[0].cut_power();
+        rig.host.open(VOLUME).unwrap().write(start, &vec![0; length]);
+        rig.restart();
+        let flush = rig.begin(Request::Flush);
+        rig.save();
+        let is_flushed = rig.answer(flush) == DONE;
+        let is_whole = (0..16).all(|block| rig.ask(read(block)) == filled(1));
+        assert!(!is_flushed || is_whole, "a flush hides the loss at {start}");
+    }
 }
 
 /// The volume is taken by force while the gateway is down. To be turned away looks like a restart,

@@ -33,12 +33,12 @@ impl MappedRegion {
         volume: VolumeId,
         ledger: Arc<Ledger>,
     ) -> io::Result<Self> {
-        let length = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
-        if length < ledger.length(volume) {
+        let length = ledger.length(volume);
+        if file.metadata()?.len() < length as u64 {
             return Err(io::Error::other("it has been removed, or cut short"));
         }
         // The last process may have been killed between a change of length and its record.
-        ledger.record(volume, length)?;
+        file.set_len(length as u64)?;
         let map = MmapOptions::new().len(length.max(max_length)).map_raw(&file)?;
         Ok(Self { file, map, length, volume, ledger })
     }
@@ -61,12 +61,14 @@ impl Region for MappedRegion {
             let (start, added) = (self.length as u64, (length - self.length) as u64);
             fallocate(&self.file, FallocateFlags::KEEP_SIZE, start, added)?;
         }
-        self.ledger.record(self.volume, length.min(self.length))?;
+        self.ledger.record_length(self.volume, length.min(self.ledger.length(self.volume)))?;
         self.file.set_len(length as u64)?;
-        let undo = |_: &_| _ = self.file.set_len(self.length as u64);
-        self.ledger.record(self.volume, length).inspect_err(undo)?;
         self.length = length;
         Ok(())
+    }
+
+    fn confirm_length(&mut self) -> io::Result<()> {
+        self.ledger.record_length(self.volume, self.length)
     }
 
     fn read(&self, offset: usize, into: &mut [u8]) {

@@ -35,6 +35,7 @@ use mio::Waker;
 use self::directory::Directory;
 pub use self::directory::volume_at;
 use self::lane_loop::LaneLoop;
+pub use self::ledger::is_in_use as is_memory_in_use;
 use self::remote::Knock;
 pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;

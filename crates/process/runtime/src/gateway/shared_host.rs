@@ -26,8 +26,9 @@ use crate::entropy;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The files are `VOLUME.retained`, `MEMORY.identity` with the [`Ledger`] and, empty,
-/// `GUEST.NAME.barred` and `GUEST.(the rest of its note).resident`.
+/// The files are `VOLUME.retained`, and `MEMORY.identity` with the [`Ledger`]. That has the notes and
+/// the bars, except that a bar on processes which the gateway cannot see is an empty file,
+/// `GUEST.NAME.barred`: they never seem to end, so an operator must be able to lift it.
 #[derive(Clone)]
 pub struct SharedHost {
     /// Only a process that looks for its files in the same place has the same.
@@ -38,7 +39,7 @@ pub struct SharedHost {
     /// As they were when the process started.
     regions: Arc<[VolumeId]>,
     ledger: Arc<Ledger>,
-    /// A copy of what the directory has, since reading that could fail.
+    /// As in the ledger.
     residents: Arc<Mutex<BTreeSet<Resident>>>,
     _lock: Arc<File>,
 }
@@ -51,7 +52,11 @@ fn touch(path: &Path) -> io::Result<()> {
     }
 }
 
-fn resident_file(resident: Resident) -> String {
+fn bar_line(guest: GuestId, name: &str) -> String {
+    format!("{}.{name}.barred", guest.0)
+}
+
+fn resident_line(resident: Resident) -> String {
     let Resident { volume, guest, name, snapshot, tenure, joined, generation, .. } = resident;
     let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
     let Resident { has_written, has_hung_up, may_return, .. } = resident;
@@ -62,8 +67,8 @@ fn resident_file(resident: Resident) -> String {
     )
 }
 
-fn resident_in(file: &str) -> Option<Resident> {
-    let mut parts = file.strip_suffix(".resident")?.splitn(11, '.');
+fn resident_in(line: &str) -> Option<Resident> {
+    let mut parts = line.strip_suffix(".resident")?.splitn(11, '.');
     let mut number = || parts.next()?.parse().ok();
     Some(Resident {
         guest: GuestId(number()?),
@@ -80,8 +85,27 @@ fn resident_in(file: &str) -> Option<Resident> {
     })
 }
 
-fn identity_path(dir: &Path, memory: u64) -> PathBuf {
-    dir.join(format!("{memory}.identity"))
+/// The memory's identity, and its ledger. A file has the name `MEMORY.unused` until it is one.
+fn open_ledger(dir: &Path, names: &[String]) -> io::Result<(u64, Ledger)> {
+    let find = |suffix| names.iter().find_map(|name| name.strip_suffix(suffix)?.parse().ok());
+    let path = |memory: u64, extension| dir.join(format!("{memory}.{extension}"));
+    if let Some(memory) = find(".identity") {
+        if let Some(ledger) = Ledger::open(&path(memory, "identity"))? {
+            return Ok((memory, ledger));
+        }
+        tracing::error!("{} is damaged, so the memory counts as lost", dir.display());
+        fs::remove_file(path(memory, "identity"))?;
+    }
+    let memory = find(".unused").unwrap_or_else(entropy);
+    let ledger = Ledger::create(&path(memory, "unused"))?;
+    // What they hold can no longer be sent, but it tells whose writes are lost.
+    for name in names {
+        if let Some(volume) = name.strip_suffix(".retained").and_then(|it| it.parse().ok()) {
+            ledger.record_length(VolumeId(volume), dir.join(name).metadata()?.len() as usize)?;
+        }
+    }
+    fs::rename(path(memory, "unused"), path(memory, "identity"))?;
+    Ok((memory, ledger))
 }
 
 fn file_names(dir: &Path) -> io::Result<Vec<String>> {
@@ -109,11 +133,8 @@ impl SharedHost {
         let ids = names.iter().filter_map(|name| name.strip_suffix(".retained")?.parse().ok());
         let device = dir.metadata().map_err(GatewayError::at(&dir))?.dev();
         let path = dir.canonicalize().map_err(GatewayError::at(&dir))?;
-        let memory = names.iter().find_map(|name| name.strip_suffix(".identity")?.parse().ok());
-        let memory = memory.unwrap_or_else(entropy);
-        let identity = identity_path(&dir, memory);
-        let ledger = touch(&identity).and_then(|()| Ledger::open(&identity));
-        let ledger = Arc::new(ledger.map_err(GatewayError::at(&dir))?);
+        let (memory, ledger) = open_ledger(&dir, &names).map_err(GatewayError::at(&dir))?;
+        let residents = ledger.after("").iter().filter_map(|it| resident_in(it)).collect();
         let regions: BTreeSet<_> = ids.map(VolumeId).chain(ledger.volumes()).collect();
         let host = Self {
             place: GatewayId::named(&format!("{device}:{}", path.display())).0,
@@ -125,10 +146,8 @@ impl SharedHost {
             dir,
             max_region_bytes,
             regions: regions.into_iter().collect(),
-            ledger,
-            residents: Arc::new(Mutex::new(
-                names.iter().filter_map(|it| resident_in(it)).collect(),
-            )),
+            ledger: Arc::new(ledger),
+            residents: Arc::new(Mutex::new(residents)),
             _lock,
         };
         host.forget_dead_guests();
@@ -144,21 +163,17 @@ impl SharedHost {
         self.dir.join(format!("{}.retained", volume.0))
     }
 
-    fn bar_path(&self, guest: GuestId, name: &str) -> PathBuf {
-        self.dir.join(format!("{}.{name}.barred", guest.0))
-    }
-
     fn notes(&self) -> MutexGuard<'_, BTreeSet<Resident>> {
         self.residents.lock().expect("a panic ends the process")
     }
 
     fn forget_dead_guests(&self) {
-        for name in file_names(&self.dir).unwrap_or_default() {
+        for name in file_names(&self.dir).into_iter().flatten().chain(self.ledger.after("")) {
             let stem = name.strip_suffix(".barred").or(name.strip_suffix(".resident"));
             let guest = stem.and_then(|stem| stem.split('.').next()?.parse().ok());
             if guest.is_some_and(|guest| !guest_process::may_be_running(GuestId(guest))) {
                 resident_in(&name).inspect(|resident| _ = self.notes().remove(resident));
-                let _ = fs::remove_file(self.dir.join(name));
+                let _ = (self.ledger.remove(&name), fs::remove_file(self.dir.join(name)));
             }
         }
     }
@@ -178,7 +193,8 @@ impl Host for SharedHost {
 
     fn remove(&mut self, volume: VolumeId) {
         let path = self.region_path(volume);
-        if let Err(error) = self.ledger.record(volume, 0).and_then(|()| fs::remove_file(&path))
+        if let Err(error) =
+            self.ledger.record_length(volume, 0).and_then(|()| fs::remove_file(&path))
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!("cannot remove {}: {error}", path.display());
@@ -188,16 +204,22 @@ impl Host for SharedHost {
     fn bar(&mut self, guest: GuestId, name: &str) -> io::Result<()> {
         self.forget_dead_guests();
         if guest_process::may_be_running(guest) {
-            let (path, pid) = (self.bar_path(guest, name), guest_process::pid(guest));
-            touch(&path)?;
+            let (line, pid) = (bar_line(guest, name), guest_process::pid(guest));
             let name = if name == EVERY_VOLUME { "every volume" } else { name };
+            if !guest_process::started_at(guest).is_zero() && self.ledger.put(None, &line).is_ok() {
+                tracing::error!("process {pid} is barred from {name} for as long as it runs");
+                return Ok(());
+            }
+            let path = self.dir.join(line);
+            touch(&path)?;
             tracing::error!("process {pid} is barred from {name} while {} exists", path.display());
         }
         Ok(())
     }
 
     fn is_barred(&self, guest: GuestId, name: &str) -> bool {
-        self.bar_path(guest, name).try_exists().unwrap_or(true)
+        let line = bar_line(guest, name);
+        self.ledger.contains(&line) || self.dir.join(line).try_exists().unwrap_or(true)
     }
 
     fn residents(&self) -> Vec<Resident> {
@@ -205,15 +227,7 @@ impl Host for SharedHost {
     }
 
     fn put_resident(&mut self, old: Option<Resident>, new: Resident) -> io::Result<()> {
-        let path = self.dir.join(resident_file(new));
-        let stored = match old.map(|old| fs::rename(self.dir.join(resident_file(old)), &path)) {
-            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => touch(&path),
-            stored => stored.unwrap_or_else(|| touch(&path)),
-        };
-        // If the directory has been removed, the next process will trust none of these guests.
-        if identity_path(&self.dir, self.incarnation.memory).try_exists().unwrap_or(true) {
-            stored?;
-        }
+        self.ledger.put(old.map(resident_line).as_deref(), &resident_line(new))?;
         let mut notes = self.notes();
         old.inspect(|old| _ = notes.remove(old));
         notes.insert(new);
@@ -222,7 +236,7 @@ impl Host for SharedHost {
 
     fn remove_resident(&mut self, resident: Resident) {
         self.notes().remove(&resident);
-        let _ = fs::remove_file(self.dir.join(resident_file(resident)));
+        let _ = self.ledger.remove(&resident_line(resident));
     }
 
     fn is_running(&self, guest: GuestId) -> bool {
@@ -256,7 +270,7 @@ mod tests {
         let guest = guest_process::at_far_end(UnixStream::pair().unwrap().0).unwrap();
         let mut host = SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
         let mut region = host.open(VolumeId(3)).unwrap();
-        region.resize(8192).unwrap();
+        region.resize(8192).and_then(|()| region.confirm_length()).unwrap();
         region.write(4096, b"kept");
         region.commit(8, 0x0102);
         host.bar(guest, "db.1").unwrap();
@@ -273,7 +287,7 @@ mod tests {
             has_hung_up: false,
             may_return: true,
         };
-        assert_eq!(resident_in(&resident_file(new)), Some(new));
+        assert_eq!(resident_in(&resident_line(new)), Some(new));
         let resident = Resident { term: Some(9), has_written: true, has_hung_up: true, ..new };
         host.put_resident(None, new).unwrap();
         host.put_resident(Some(new), resident).unwrap();
@@ -313,7 +327,8 @@ mod tests {
             let start = || SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
             let mut host = start();
             for (volume, length) in [(lost, 8192), (other, 8192), (other, 4096)] {
-                host.open(volume).unwrap().resize(length).unwrap();
+                let mut region = host.open(volume).unwrap();
+                region.resize(length).and_then(|()| region.confirm_length()).unwrap();
             }
             let path = host.region_path(lost);
             match left {
@@ -329,6 +344,47 @@ mod tests {
             host.remove(lost);
             drop(host);
             assert_eq!(start().regions(), [other]);
+        }
+    }
+
+    #[test]
+    fn a_length_that_was_not_confirmed_is_forgotten() {
+        let root = tempfile::tempdir().unwrap();
+        let start = || SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
+        let mut region = start().open(VolumeId(3)).unwrap();
+        region.resize(4096).and_then(|()| region.confirm_length()).unwrap();
+        region.resize(8192).unwrap();
+        assert_eq!(start().open(VolumeId(3)).unwrap().length(), 4096);
+    }
+
+    /// Each file in turn is removed, cut short, or has one of its sectors zeroed.
+    #[test]
+    fn no_note_or_bar_can_be_lost_unless_the_whole_memory_is() {
+        let guest = guest_process::at_far_end(UnixStream::pair().unwrap().0).unwrap();
+        let note = resident_in(&format!("{}.3.0.1.0.1.1.true.false.false.db.resident", guest.0));
+        for way in 0.. {
+            let root = tempfile::tempdir().unwrap();
+            let start = || SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
+            let mut host = start();
+            host.put_resident(None, note.unwrap()).and_then(|()| host.bar(guest, "db")).unwrap();
+            let (memory, dir) = (host.incarnation.memory, host.dir.clone());
+            drop(host);
+            let names = file_names(&dir).unwrap();
+            let path = dir.join(&names[way % names.len()]);
+            let (mut bytes, way) = (fs::read(&path).unwrap(), way / names.len());
+            let sector = (way / 2).saturating_sub(1) * 512;
+            match way {
+                0 | 1 => fs::remove_file(&path).unwrap(),
+                _ if sector >= bytes.len() => break,
+                _ if way % 2 == 0 => fs::write(&path, &bytes[..sector]).unwrap(),
+                _ => {
+                    bytes.iter_mut().skip(sector).take(512).for_each(|it| *it = 0);
+                    fs::write(&path, bytes).unwrap();
+                }
+            }
+            let host = start();
+            let is_known = host.residents() == Vec::from_iter(note) && host.is_barred(guest, "db");
+            assert!(is_known || host.incarnation.memory != memory, "a guest passes for a new one");
         }
     }
 

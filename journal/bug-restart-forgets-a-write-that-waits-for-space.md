@@ -55,5 +55,5 @@ In `whole_writes.rs`: `a_write_that_waits_for_space_outlives_its_pin`, `a_host_w
 processes, `vhost_user::a_write_that_waits_for_space_stays_whole_through_a_restart`. The planted bugs are `half-done-write-unstaged`, `given-up-write-finished`
 and `unstaged-write-started`. `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up` now gives its write up as an NBD client does, and not by dropping a pin.
 
-Three tests in `whole_writes.rs` show what is left, and are expected to fail: `known_bug_a_write_that_is_given_up_...`, `known_bug_a_large_write_stalls_unreported_...`
-and `known_bug_a_handover_waits_for_space_...`.
+What was left has been mended since: [a write is no longer given up for another request](bug-given-up-write-leaves-its-half.md), and
+[`status` tells of full shared memory](bug-full-shared-memory-is-not-reported.md).

@@ -332,15 +332,9 @@ impl Lane {
             return self.parked.push(client.volume, Waiting { caller, request });
         }
         let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
-        // The write's own guest may only be paused, or be about to reconnect.
-        let is_another = |it: Resident| {
-            client.origin != Origin::Local(it.guest) && self.cx.host.is_running(it.guest)
-        };
-        let must_spare_orphan = volume.would_drop_orphan(Caller::Client(caller), &request)
-            && self.residents.of(&self.cx, &volume.grant).any(is_another);
-        if must_spare_orphan || !volume.is_ready_for(&mut self.cx, Caller::Client(caller), &request)
-        {
-            return self.parked.push(client.volume, Waiting { caller, request });
+        if !volume.is_ready_for(&mut self.cx, Caller::Client(caller), &request) {
+            self.parked.push(client.volume, Waiting { caller, request });
+            return self.finish_half_done(client.volume, true);
         }
         caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);
         if request.is_write() && !client.has_written {

@@ -13,7 +13,7 @@ use super::Lane;
 use crate::context::Rare;
 use crate::migration::Waiting;
 use crate::retention::Remains;
-use crate::volume::{Caller, ClientCall, Volume};
+use crate::volume::{Caller, ClientCall};
 use crate::{ClientId, Completion, Error, Request};
 
 /// A request may overtake this many that have to wait. The bound keeps each decision cheap.
@@ -86,13 +86,14 @@ impl Lane {
     /// Takes on what an earlier process left.
     pub(super) fn inherit(&mut self, id: VolumeId, remains: Remains) {
         self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
-        self.finish_orphans(id);
+        self.finish_half_done(id, false);
     }
 
-    /// Tries to finish the writes that are half done and have lost their clients. Each try comes
-    /// before any request that overlaps it, like a write of a client that has hung up.
-    pub(super) fn finish_orphans(&mut self, id: VolumeId) {
-        for part in self.volumes[&id].orphaned_parts() {
+    /// Tries to finish the writes that are half done, and are awaited or have lost their clients. Each
+    /// try comes before any request that overlaps it, like a write of a client that has hung up.
+    pub(super) fn finish_half_done(&mut self, id: VolumeId, only_awaited: bool) {
+        let parts = self.with_volume(id, |volume, cx| volume.due_parts(cx, only_awaited));
+        for part in parts.unwrap_or_default() {
             if self.open_writes.overlaps(id, &part.bytes) {
                 continue;
             }
@@ -159,22 +160,9 @@ impl Lane {
     fn refuse_followers(&mut self, volume: VolumeId, bytes: Range<u64>) {
         let mut refused = vec![bytes];
         for Waiting { caller, request } in self.parked.take(volume) {
-            // An orphan that is being tried began before the refused write, and may yet take effect.
-            let is_under_way = |it: &Volume| it.is_trying_this(Caller::Client(caller), &request);
             match request.bytes().filter(|_| request.is_write()) {
-                Some(own)
-                    if refused.iter().any(|it| overlap(it, &own))
-                        && (caller.waits_for_space
-                            || !self.volumes.get(&volume).is_some_and(is_under_way)) =>
-                {
+                Some(own) if refused.iter().any(|it| overlap(it, &own)) => {
                     self.cx.rare.count(Rare::FollowerRefused);
-                    // It may be the resend of one that is half done, which must now change no more.
-                    self.with_volume(volume, |volume, _| {
-                        let is_resend = volume.is_resend(Caller::Client(caller), &request);
-                        if is_resend && !caller.waits_for_space && !volume.is_trying(&own) {
-                            volume.give_up_unfinished(&own, true);
-                        }
-                    });
                     caller.answer(&mut self.cx, Err(Error::NoSpace));
                     refused.push(own);
                 }

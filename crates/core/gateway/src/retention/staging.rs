@@ -85,6 +85,11 @@ impl Retention {
         Bytes::from(data).slice(within.start % BLOCK_BYTES..).slice(..within.len())
     }
 
+    pub fn is_intact(&self, Staged(slots): &Staged, key: &ChecksumKey) -> bool {
+        let region = self.region.as_deref().expect("slots are in a region");
+        slots.iter().all(|&slot| Found::default().read(region, key, slot).is_ok())
+    }
+
     pub fn unstage(&mut self, Staged(slots): Staged) {
         self.staged_slots -= slots.len();
         self.give_back(slots);

@@ -63,6 +63,9 @@ pub enum Ack {
     /// Likewise, but only to slow a burst down. The primary still reports when it is held, so that
     /// the stream's window goes on timing the network and not the drives.
     Paced,
+    /// Likewise, but it is the rest of a half-done write that others wait for. If it is refused, it is
+    /// sent again as a resend, which cannot be.
+    Insisted,
     /// Likewise, but the write is the gateway's own, and copies a clone's parents.
     CopyUp,
 }

@@ -29,6 +29,8 @@ struct Unsaved {
     merge: Option<Box<Merge>>,
     proof: Option<Arc<CopyProof>>,
     debt: Debt,
+    /// Only one that is [`Ack::Insisted`] outlives a refusal.
+    was_refused: bool,
     /// These two are of its latest sending.
     number: u64,
     sent_at: Time,
@@ -77,6 +79,11 @@ impl Unsaved {
         reader.is_none_or(|reader| reader == Origin::Local(kept.guest))
     }
 
+    /// Whether it must take effect, although its drive is full.
+    fn is_owed(&self) -> bool {
+        self.was_refused || matches!(self.debt, Debt::Durability(_))
+    }
+
     fn parent_relation(&self) -> ParentRelation {
         match self.debt {
             Debt::Answer(_, Ack::CopyUp) => ParentRelation::CopyUp,
@@ -103,7 +110,8 @@ impl Writes {
         proof: Option<Arc<CopyProof>>,
         debt: Debt,
     ) {
-        let write = Unsaved { extent, contents, merge, proof, debt, number: 0, sent_at: Time(0) };
+        let (was_refused, number, sent_at) = (false, 0, Time(0));
+        let write = Unsaved { extent, contents, merge, proof, debt, was_refused, number, sent_at };
         self.queue.insert(self.queue.len() - self.postponed, write);
     }
 
@@ -129,7 +137,7 @@ impl Writes {
         let mut postponed = Vec::new();
         for write in std::mem::take(&mut self.queue) {
             let follows = |earlier: &Unsaved| overlap(earlier.extent, write.extent);
-            match matches!(write.debt, Debt::Durability(_)) || postponed.iter().any(follows) {
+            match write.is_owed() || postponed.iter().any(follows) {
                 true => postponed.push(write),
                 false => self.queue.push_back(write),
             }
@@ -215,11 +223,12 @@ impl Writes {
         self.held + position.expect("a patch is not held until it is merged")
     }
 
-    fn remove_unheld(&mut self, position: usize) {
-        let blocks = self.queue.remove(position).expect("it has been sent").window_blocks();
-        self.window_blocks -= blocks;
-        self.unheld_blocks -= blocks;
+    fn remove_unheld(&mut self, position: usize) -> Unsaved {
+        let write = self.queue.remove(position).expect("it has been sent");
+        self.window_blocks -= write.window_blocks();
+        self.unheld_blocks -= write.window_blocks();
         self.sent -= 1;
+        write
     }
 
     /// Whether a report on the writes up to `number` has overtaken the answer to a patch.
@@ -247,7 +256,7 @@ impl Writes {
             merge: write.merge.clone(),
             parent_relation: write.parent_relation(),
             proof: write.proof.as_deref().cloned().map(Box::new),
-            acknowledged: matches!(write.debt, Debt::Durability(_)),
+            acknowledged: write.is_owed(),
             heavy: self.is_heavy,
             report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable | Ack::CopyUp)),
         };
@@ -338,15 +347,20 @@ impl Writes {
             return Ok(None);
         };
         let write = &self.queue[position];
-        let Debt::Answer(request, _) = write.debt else { return Err(OutOfStep) };
-        if position < self.held || write.merge.is_some() {
+        let Debt::Answer(request, ack) = write.debt else { return Err(OutOfStep) };
+        if position < self.held || write.merge.is_some() || write.was_refused {
             return Err(OutOfStep);
         }
         let extent = write.extent;
-        self.remove_unheld(position);
+        let write = self.remove_unheld(position);
         self.refusals += 1;
         cx.rare.count(Rare::WriteRefused);
-        outstanding.requests.refuse(cx, request, extent);
+        if ack == Ack::Insisted {
+            // It keeps its place before all that is unsent, where its own higher layers may be.
+            self.queue.insert(self.sent, Unsaved { was_refused: true, ..write });
+        } else {
+            outstanding.requests.refuse(cx, request, extent);
+        }
         Ok(Some(extent))
     }
 

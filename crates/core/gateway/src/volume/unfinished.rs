@@ -2,14 +2,14 @@
 //! that take many tries: by the guest, or by the gateway once the guest's frontend has let go.
 //!
 //! Invariant: a write that is half done stays staged and pins its layer until it is whole, or its
-//! client is told that it has failed, or another request is let at its bytes. So finishing it undoes
-//! nothing, and changes nothing that anyone has seen since its client left.
+//! client is told that it has failed. Meanwhile no other write touches its bytes, nor any read once
+//! its client has left. So finishing it undoes nothing, and changes nothing that anyone has seen.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use holdfast_block::LayerId;
+use holdfast_block::{ChecksumKey, LayerId};
 
 use super::requests::EndedTry;
 use crate::retention::{Retention, Staged, WholeWrite};
@@ -30,6 +30,8 @@ struct Unfinished {
     may_have_begun: bool,
     /// It ends with the tries that are under way, however they end.
     is_given_up: bool,
+    /// Something waits for it to end, so a want of space is no longer a reason to try later.
+    is_awaited: bool,
     /// The pin that its client was given last. While that is kept, the client does the trying.
     client: Weak<Arc<LayerId>>,
 }
@@ -53,6 +55,7 @@ impl UnfinishedWrites {
             tries_under_way: 0,
             may_have_begun,
             is_given_up: false,
+            is_awaited: false,
             client: Weak::new(),
         };
         self.0.insert(write.bytes.start, unfinished);
@@ -106,41 +109,40 @@ impl UnfinishedWrites {
         }
     }
 
-    /// Whether another request for these bytes would keep a write from being finished for its client.
-    pub fn has_orphan_in(&self, bytes: &Range<u64>) -> bool {
-        self.overlapping(bytes).any(Unfinished::is_orphan)
+    /// Returns whether another request for these bytes must wait for a write that is half done, and
+    /// hastens that. A read beside a write that its client is still making may find either.
+    pub fn await_in(&mut self, bytes: &Range<u64>, is_write: bool) -> bool {
+        let before_end = self.0.range_mut(..bytes.end).rev().map(|(_, it)| it);
+        let overlapping = before_end.take_while(|it| it.bytes.end > bytes.start);
+        let concerned = overlapping.filter(|it| it.may_have_begun && (is_write || it.is_orphan()));
+        concerned.map(|it| it.is_awaited = true).count() > 0
     }
 
-    /// Whether some part of a write that has any of these bytes is being tried.
-    pub fn has_try_in(&self, bytes: &Range<u64>) -> bool {
-        self.overlapping(bytes).any(|it| it.tries_under_way > 0)
+    pub fn is_awaited_in(&self, bytes: &Range<u64>) -> bool {
+        self.overlapping(bytes).any(|it| it.is_awaited)
     }
 
-    /// Likewise, but not as the last try of a client that awaits its answer.
-    pub fn has_lasting_try_in(&self, bytes: &Range<u64>) -> bool {
-        self.overlapping(bytes).any(|it| it.tries_under_way > 0 && !it.is_given_up)
-    }
-
-    /// Some other request is about to touch these bytes. A read beside a write that its client is
-    /// still making may find either.
-    pub fn give_up(&mut self, bytes: &Range<u64>, is_write: bool, retention: &mut Retention) {
-        let concerned = self.overlapping(bytes).filter(|it| is_write || it.is_orphan());
-        for start in concerned.map(|it| it.bytes.start).collect::<Vec<_>>() {
-            let given_up = self.0.remove(&start).expect("just seen");
-            assert_eq!(
-                given_up.tries_under_way, 0,
-                "a write started over one that must stay staged"
-            );
-            retention.unstage(given_up.staged);
+    /// The missing parts that are the gateway's to try: of writes that are awaited, and unless
+    /// `only_awaited` of orphans. `None` if the memory that holds one has been damaged.
+    pub fn due_parts(
+        &self,
+        only_awaited: bool,
+        retention: &Retention,
+        key: &ChecksumKey,
+    ) -> Option<Vec<WholeWrite>> {
+        let is_due = |it: &&Unfinished| {
+            it.tries_under_way == 0 && (it.is_awaited || (it.is_orphan() && !only_awaited))
+        };
+        let mut parts = Vec::new();
+        for it in self.0.values().filter(is_due) {
+            parts.extend(it.missing.iter().map(|part| it.part(part.clone(), retention)));
+            retention.is_intact(&it.staged, key).then_some(())?;
         }
+        Some(parts)
     }
 
-    /// The missing parts of the writes that no client is trying to finish.
-    pub fn orphaned_parts(&self, retention: &Retention) -> Vec<WholeWrite> {
-        let orphans = self.0.values().filter(|it| it.is_orphan());
-        orphans
-            .flat_map(|it| it.missing.iter().map(|part| it.part(part.clone(), retention)))
-            .collect()
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// The shared memory of those that wait for space.
@@ -151,7 +153,7 @@ impl UnfinishedWrites {
 
 impl Unfinished {
     fn is_orphan(&self) -> bool {
-        self.tries_under_way == 0 && self.client.strong_count() == 0
+        self.client.strong_count() == 0
     }
 
     fn part(&self, bytes: Range<u64>, retention: &Retention) -> WholeWrite {

@@ -1,12 +1,13 @@
 //! A snapshot has all of a write or none, whatever befalls the write on its way.
 
 use holdfast_block::{BLOCK_BYTES, Content, LayerId};
-use holdfast_gateway::{Answer, ClientId, Error, GuestId, Origin, Request, Rest};
+use holdfast_gateway::{Answer, ClientId, Error, GuestId, Host, Origin, Request, Rest};
 use holdfast_map::{Asker, GatewayId, Handover, Move, Reason, Visitor};
 use holdfast_wire::control::VolumeState;
+use holdfast_wire::relay::{self, Body, Question, QuestionId};
 
 use crate::layers::{report, snapshot};
-use crate::moving::{ask_for_volume, step};
+use crate::moving::{THERE, ask_for_volume, change_visits, relay_from, step};
 use crate::rig::*;
 
 /// The first byte of each of these blocks in the first snapshot, which must be ready.
@@ -206,7 +207,9 @@ fn a_layer_is_not_vacated_while_a_staged_write_names_it() {
 #[test]
 fn the_rest_of_a_write_is_not_hidden_by_another_clients_patch() {
     let (mut rig, Rest { pin, .. }) = half_refused(across_groups(1), false);
-    assert_eq!(rig.ask(bytes(FAR * BLOCK, 512, 2)), DONE);
+    let patch = rig.begin(bytes(FAR * BLOCK, 512, 2));
+    rig.save();
+    assert_eq!(rig.answer(patch), DONE);
     assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
     let Some(Ok(Answer::Data(found))) = rig.ask(read(FAR)) else { panic!("it cannot be read") };
     assert_eq!(found[4095], 1, "only the acknowledged write ever touched this sector");
@@ -264,20 +267,25 @@ fn a_write_that_waits_for_space_outlives_its_pin() {
     }
 }
 
+/// The second group stays full until the request has been answered. The snapshot has all of the write.
 #[test]
 fn a_write_that_is_half_done_changes_nothing_that_has_since_been_read_or_written() {
-    let trim = Request::Zero { offset: FAR * BLOCK, length: BLOCK as u32, fua: false };
-    for request in [read(FAR), trim, across_groups(1), across_groups(2)] {
+    let trim = Request::Zero { offset: FAR * BLOCK, length: BLOCK as u32, fua: true };
+    let requests = [(read(FAR), 1), (trim, 0), (across_groups(1), 1), (across_groups(2), 1)];
+    for (request, byte) in requests {
         let mut rig = orphaned(true);
         // The writes fail, and this client says so to its guest.
         rig.rests = None;
-        assert!(rig.ask(request).is_some());
+        let tag = rig.begin(request);
+        (0..2).for_each(|_| rig.save());
+        assert!(rig.answer(tag).is_some());
+        assert_eq!(rig.ask(read(FAR)), filled(byte));
         rig.groups[1].full = false;
         rig.restart();
         rig.pass(3000);
         rig.save();
-        assert_eq!(rig.ask(read(FAR)), filled(0));
-        assert_eq!(report(&rig).vacated_below, LayerId(1));
+        assert_eq!(rig.ask(read(FAR)), filled(byte));
+        assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
     }
 }
 
@@ -334,7 +342,7 @@ fn nobody_else_makes_a_paused_guests_write_be_given_up() {
         }
         rig.pass(1000);
         rig.save();
-        assert_eq!(rig.answer(tag), filled((!guest_ends).into()));
+        assert_eq!(rig.answer(tag), filled(1));
     }
 }
 
@@ -379,8 +387,7 @@ fn a_host_without_shared_memory_starts_no_write_of_several_pieces() {
 
 /// The writer has ended, and its successor reads the refused half while the drive is still full.
 #[test]
-#[should_panic(expected = "the snapshot has half a write")]
-fn known_bug_a_write_that_is_given_up_leaves_its_half_in_a_snapshot() {
+fn a_successors_read_leaves_no_half_of_a_write_in_a_snapshot() {
     let (mut rig, successor) = (orphaned(false), ClientId(2));
     rig.lane.disconnect(CLIENT);
     rig.host.end_guest(GUEST);
@@ -412,8 +419,7 @@ fn known_bug_a_large_write_stalls_unreported_while_shared_memory_is_full() {
 
 /// QEMU has stopped the source's ring, and the destination has asked for the volume.
 #[test]
-#[should_panic(expected = "the handover waits for space")]
-fn known_bug_a_handover_waits_for_space_while_a_write_is_half_done() {
+fn a_handover_does_not_wait_for_space_while_a_write_is_half_done() {
     let mut rig = orphaned(false);
     ask_for_volume(&mut rig, Reason::Arrival);
     let [while_full, with_space] = [true, false].map(|is_full| {
@@ -464,4 +470,145 @@ fn a_refused_neighbour_does_not_make_a_paused_guests_write_be_given_up() {
     rig.pass(3000);
     (0..2).for_each(|_| rig.save());
     assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
+}
+
+/// The first trim is the resend. The last is a new request, although an orphan with its bytes is being tried.
+#[test]
+fn a_second_repeat_of_an_orphan_overtakes_no_refused_write() {
+    let mut rig = Rig::new();
+    assert_eq!([0, FAR].map(|block| rig.ask(write(block, 7))), [DONE, DONE]);
+    rig.save();
+    rig.groups[0].frozen = true;
+    let trim = Request::Zero { offset: (FAR - 1) * BLOCK, length: 2 * BLOCK as u32, fua: true };
+    rig.begin(trim.clone());
+    rig.groups[0].inbox.clear();
+    rig.restart();
+    rig.save();
+    rig.groups[1].frozen = true;
+    let both = bytes(FAR * BLOCK, 2 * BLOCK_BYTES, 3);
+    let [_, _, earlier, later] =
+        [trim.clone(), write(FAR + 1, 2), both, trim].map(|it| rig.begin(it));
+    (rig.groups[1].frozen, rig.groups[1].full) = (false, true);
+    rig.pass(100);
+    rig.groups[1].save();
+    rig.settle();
+    (rig.groups[0].frozen, rig.groups[1].full) = (false, false);
+    rig.pass(3000);
+    (0..6).for_each(|_| rig.save());
+    let answers = [earlier, later].map(|tag| rig.answer(tag));
+    assert_ne!(answers, [Some(Err(Error::NoSpace)), DONE], "a write overtook a refused one");
+}
+
+/// The tool's last write has the same bytes as the paused guest's, but is not its resend.
+#[test]
+fn a_refused_lookalike_does_not_make_a_paused_guests_write_be_given_up() {
+    let (mut rig, tool) = (orphaned(true), ClientId(2));
+    rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    rig.rests = None;
+    rig.pass(100);
+    let both = bytes(FAR * BLOCK, 2 * BLOCK_BYTES, 3);
+    for tag in [write(FAR + 1, 2), both, across_groups(1)].map(|it| rig.submit_as(tool, it)) {
+        assert_eq!(rig.answer(tag), Some(Err(Error::NoSpace)));
+    }
+    (rig.rests, rig.groups[1].full) = (Some([].into()), false);
+    assert_eq!(rig.ask(across_groups(1)), DONE);
+    rig.pass(3000);
+    (0..2).for_each(|_| rig.save());
+    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
+}
+
+/// Likewise, but it is started, and refused by the drive.
+#[test]
+fn a_lookalike_that_finds_no_space_does_not_make_a_paused_guests_write_be_given_up() {
+    let (mut rig, tool) = (orphaned(true), ClientId(2));
+    rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    rig.rests = None;
+    rig.pass(100);
+    rig.submit_as(tool, across_groups(1));
+    rig.settle();
+    rig.save();
+    (rig.rests, rig.groups[1].full) = (Some([].into()), false);
+    let tag = rig.begin(across_groups(1));
+    rig.pass(3000);
+    (0..4).for_each(|_| rig.save());
+    assert_eq!(rig.answer(tag), DONE);
+    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
+}
+
+/// The guest still holds its pin, and dies with it once the tool has trimmed the block.
+#[test]
+fn another_clients_write_leaves_no_half_of_one_that_ends_inside_a_block() {
+    let ((mut rig, rest), tool) =
+        (half_refused(bytes(FAR * BLOCK - 512, 1024, 1), false), ClientId(2));
+    rig.groups[1].full = true;
+    rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    let trim = Request::Zero { offset: (FAR - 1) * BLOCK, length: BLOCK as u32, fua: true };
+    let tag = rig.submit_as(tool, trim);
+    (0..4).for_each(|_| rig.save());
+    assert_eq!(rig.answer(tag), DONE);
+    drop(rest);
+    rig.pass(1000);
+    assert!(rig.groups[1].durable.contains_key(&FAR), "the snapshot has half a write");
+    assert_eq!(in_snapshot(&rig, [FAR]), [1]);
+    assert_eq!(rig.ask(read(FAR - 1)), filled(0));
+}
+
+#[test]
+fn without_a_reserve_only_the_requests_for_a_half_done_writes_bytes_wait() {
+    let mut rig = orphaned(true);
+    rig.groups[1].has_no_reserve = true;
+    let tag = rig.begin(read(FAR));
+    for place in 1..4 {
+        let trim = Request::Zero { offset: (FAR + place) * BLOCK, length: 4096, fua: false };
+        assert_eq!((rig.ask(trim), rig.answer(tag)), (DONE, None));
+        rig.save();
+        rig.pass(1000);
+    }
+    rig.groups[1].has_no_reserve = false;
+    rig.pass(2000);
+    rig.save();
+    assert_eq!(rig.answer(tag), filled(1));
+    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1]);
+}
+
+#[test]
+fn a_detach_does_not_discard_a_write_that_is_half_done() {
+    let mut rig = orphaned(false);
+    rig.lane.disconnect(CLIENT);
+    rig.change_grant(|grant| grant.releasing = true);
+    assert_ne!(rig.state(), VolumeState::Released, "the snapshot would keep half a write");
+    rig.pass(1000);
+    rig.save();
+    assert_eq!((rig.state(), in_snapshot(&rig, [FAR - 1, FAR])), (VolumeState::Released, [1, 1]));
+}
+
+#[test]
+fn a_visitors_read_waits_for_a_write_that_is_half_done() {
+    let mut asked = Rig::new();
+    ask_for_volume(&mut asked, Reason::Arrival);
+    let visits = asked.grant.unwrap().visits;
+    let mut rig = orphaned(false);
+    change_visits(&mut rig, |grant| grant.visits.visitors = visits.visitors);
+    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None };
+    let question = Body::Question(Question::Read { offset: FAR * BLOCK, length: 512 });
+    relay_from(&mut rig, THERE, id, question.clone());
+    assert!(rig.relayed.is_empty(), "it has seen bytes that will change");
+    rig.pass(1000);
+    rig.save();
+    relay_from(&mut rig, THERE, id, question);
+    let body = rig.relayed.pop().unwrap().body;
+    assert!(matches!(body, Body::Answer(relay::Answer::Data { bytes, .. }) if bytes[0] == 1));
+    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1]);
+}
+
+#[test]
+fn a_staged_write_that_is_damaged_under_a_running_gateway_is_not_sent() {
+    let mut rig = orphaned(false);
+    let mut region = rig.host.open(VOLUME).unwrap();
+    region.write(BLOCK_BYTES, &vec![9; region.length() - BLOCK_BYTES]);
+    rig.groups[1].full = false;
+    rig.pass(1000);
+    rig.save();
+    assert!(!rig.groups[1].durable.contains_key(&FAR), "it wrote what nobody had");
+    assert!(matches!(rig.state(), VolumeState::Failed(_)));
 }

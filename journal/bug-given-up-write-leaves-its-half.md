@@ -1,0 +1,41 @@
+# A write that was given up left its half in a snapshot
+
+Promise S1. This ends the known issues `a_write_that_is_given_up` and `a_handover_waits_for_space`.
+
+**How they showed.** A full drive refused half of a vhost-user write, and a snapshot was taken.
+
+1. The guest died, and its successor read the refused bytes. The gateway gave the write up, and the snapshot became ready with half of it.
+2. The guest migrated instead. The handover waited until the drive had space.
+
+Four more ways to give such a write up came to light: an unforced detach, a visitor's read, another client's write while the guest still held its pin, and, found by a reviewer,
+another client's write with the very same bytes, which passed for the guest's resend and then failed.
+
+**The cause.** [The earlier fix](bug-restart-forgets-a-write-that-waits-for-space.md) had only two ways to end a half-done write: wait for space, or abandon it. The first
+half cannot be taken back, so abandoning always tears the snapshot.
+
+**The fix.** The write is never abandoned, unless its own client is told that it has failed. Whatever needs it out of the way waits, and the gateway **insists** on the rest.
+It sends each missing piece as usual, so that the primary merges a patch. If the piece is refused, it sends the whole blocks again as a resend, which may use the volume's share of the drive's reserve.
+`Volume::submit` asserts that no client's request starts over a half-done write.
+
+Only a client that waits for space can now resume a staged write. Over NBD a resend is a request like any other: it waits until the staged write is whole, and so has nothing left to decide.
+That removes every exception from the rule that [followers of a refused write are refused](bug-write-overtakes-a-refused-one.md), and the rule that spared a paused guest's write.
+If such a resend gets `ENOSPC`, the staged write may still be under way. Nobody can tell, since every read of its bytes waits.
+
+A staged write is also checked when it is read back. Damage to the shared memory under a running gateway used to be written to the disk, and now fails the volume.
+
+**What we decided against.**
+
+| Option | Why not |
+|---|---|
+| Insist at the first refusal | Every large write to a full drive would spend the reserve, and the guest could not be paused or told. |
+| Answer the read from the staged copy | The reader would see data that the host's death could take back. |
+| Finish the write in the snapshot's layer only | The old blocks would first have to be copied above it, which takes the same space. |
+
+**What is left.** If the volume's share of the reserve is spent too, the read or the handover waits for space, as it would for any resend. Other requests go on, so a guest can trim.
+A write that *fails* over NBD may still be in a snapshot in part, just as it is in the volume.
+
+**Tests.** In `whole_writes.rs`, the two known bugs' tests now pass as they were: `a_successors_read_leaves_no_half...` and `a_handover_does_not_wait_for_space...`. The last eight there are new. The planted bugs are
+`half-done-write-passed`, `refused-rest-not-insisted-on`, `lookalike-passes-for-a-resend`, `released-with-a-write-half-done` and `damaged-staged-write-sent`. Five older ones went with the code that they were in.
+Three tests expected the write to be given up, and now expect it to be finished first: `a_write_that_is_half_done_changes_nothing...`, `nobody_else_makes...` and `the_rest_of_a_write_is_not_hidden_by_another_clients_patch`.
+
+**The cost.** No format changes. Such a write can spend reserve that the same volume's acknowledged writes might need later, and they would then wait. A request for its bytes waits for two round trips and a flush.

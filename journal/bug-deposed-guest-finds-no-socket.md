@@ -10,8 +10,7 @@ Promise O2. It was what remained of [the hang after a forced takeover](bug-force
 that guest errors, and hang up on anybody else. Any volume that is attached under the name takes them over. Over NBD they offer a writable disk that is larger than any
 volume, because QEMU expects a disk to be no worse than it was when it reconnects.
 
-**What is left.** A TCP client, and a guest whose note went with the whole shared memory, still wait until the name is served here again.
-The two tests `known_bug_a_deposed_client_...` show that the lane turns them away.
+**What was left.** A TCP client, and a guest whose note went with the whole shared memory, still waited. That was [mended later](bug-unknown-deposed-client-waits.md).
 
 **Tests.** `in_use::a_guest_gets_errors_if_its_disk_is_taken_while_it_has_no_connection` uses a real QEMU, and catches `stranded-guest-finds-no-socket`. See also
 `identity::only_a_guest_that_has_lost_its_volume_can_connect_without_one`.

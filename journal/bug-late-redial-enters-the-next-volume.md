@@ -31,8 +31,8 @@ stops working with the first attachment. A local NBD client is now introduced to
 | Refuse the bare name over TCP only after a TCP client was forced out | The map learns of such clients late, and a timeout looks like a hang-up. |
 | Never accept a bare name over TCP | It would break every existing client. That leaves the bug below. |
 
-**What is left.** With `--nbd-plain` or an administrator's credential, a TCP client that gives a bare name can reconnect into the first attachment of the next volume
-of that name. `known_bug_a_bare_name_over_tcp_opens_the_next_volume_of_that_name` shows it. And a program that fetches a new URI for each redial is taken at its word.
+**What was left.** With `--nbd-plain` or an administrator's credential, a TCP client that gave a bare name could reconnect into the first attachment of the next volume
+of that name. That was [mended later](bug-bare-name-enters-the-next-volume.md). And a program that fetches a new URI for each redial is taken at its word.
 
 **The tester's runs, and an old `EIO`.** With the fix, 17 runs of 18 agreed in every byte, the three failing seeds among them. Each took 100 s, with every kind of fault.
 In the other (seed 29658), the tester wrote without a flush and at once rolled back by force. Its writes were discarded, so its process was barred, as O2 demands, and its next

@@ -447,4 +447,6 @@ pub enum VolumeState {
     Released,
     /// Its guests get errors. The text says why and what to do.
     Failed(String),
+    /// It serves, but a write waits until the host has shared memory to stage it in.
+    ShortOfMemory,
 }

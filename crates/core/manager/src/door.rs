@@ -129,7 +129,10 @@ fn vet_volume(mut report: VolumeReport) -> VolumeReport {
             let start = why.chars().take(LONGEST_FAILURE);
             *why = start.filter(|it| !it.is_control()).collect();
         }
-        VolumeState::Waiting | VolumeState::Serving | VolumeState::Released => {}
+        VolumeState::Waiting
+        | VolumeState::Serving
+        | VolumeState::Released
+        | VolumeState::ShortOfMemory => {}
     }
     report
 }

@@ -2,6 +2,7 @@
 //! processes with no operating system, and so are as idle as a guest can be.
 
 use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use holdfast_campaign::{Cluster, eventually, shell};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 
-use crate::gateway::retain_dir;
+use crate::gateway::{replace_gateway, retain_dir};
 use crate::support::{self, MIB, refused, spec, spec_with};
 
 const GATEWAY: [&str; 1] = ["gateway1"];
@@ -172,6 +173,51 @@ fn a_guest_gets_errors_if_its_disk_is_taken_while_it_has_no_connection() -> Resu
     ensure!(!guest.can("read")? && began.elapsed() < RECONNECT_DELAY / 2);
     drop((guest, restarted));
     eventually("the sockets to go", || Ok((!socket.exists()).then_some(())))?;
+    cluster.finish()
+}
+
+/// No note tells of these: one has lost its note with the shared memory, and two came over TCP.
+#[test]
+fn unknown_guests_get_errors_if_their_disks_are_taken_while_they_have_no_connection() -> Result<()>
+{
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let options = format!("--lanes 2 --nbd-plain --nbd-listen {address}");
+    let gateway = replace_gateway(&mut cluster, &options)?;
+    let over_tcp = |name: &str| {
+        let (port, delay) = (address.port(), RECONNECT_DELAY.as_secs());
+        let server = format!("server.type=inet,server.host=127.0.0.1,server.port={port}");
+        let drive =
+            format!("if=none,id=d,driver=nbd,{server},export={name},reconnect-delay={delay}");
+        Qemu::start(&["-drive", &drive])
+    };
+    let mut guests = vec![guest_with_snapshot(&cluster)?];
+    for volume in ["full", "bare"] {
+        cluster.run(&format!("volume create {volume} --size 8M"))?;
+        let uri = cluster.run(&format!("volume uri {volume} --gateway gateway1"))?;
+        let full = uri.trim().parse::<holdfast_nbd::client::Uri>()?.export;
+        guests.push(over_tcp(if volume == "bare" { volume } else { &full })?);
+    }
+    drop(gateway);
+    for volume in ["full", "bare"] {
+        cluster.run(&format!("volume attach {volume} --force --gateway gateway2"))?;
+    }
+    let assert_told = |guest: &mut Qemu| {
+        let began = Instant::now();
+        ensure!(!guest.can("read")?, "the guest read a disk that another host has");
+        ensure!(began.elapsed() < RECONNECT_DELAY / 2, "the guest waited for its gateway");
+        Ok(())
+    };
+    let gateway = replace_gateway(&mut cluster, &options)?;
+    guests[1..].iter_mut().try_for_each(assert_told)?;
+    drop(gateway);
+    std::fs::remove_dir_all(retain_dir(&cluster)?)?;
+    cluster.run("volume attach db --force --gateway gateway2")?;
+    for _ in 0..2 {
+        let _gateway = replace_gateway(&mut cluster, &options)?;
+        guests[..2].iter_mut().try_for_each(assert_told)?;
+    }
+    cluster.start(&GATEWAY)?;
     cluster.finish()
 }
 

@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use holdfast_drive::sim::{self, CutReport};
-use holdfast_runtime::gateway::is_memory_in_use;
+use holdfast_runtime::gateway::{forget_guests, is_memory_in_use};
 use rustix::process::Signal;
 
 use crate::process::{Process, wait_until};
@@ -131,7 +131,7 @@ fn is_needed(path: &Path) -> bool {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| is_needed(&entry.path())),
         Err(_) => match path.extension().and_then(|it| it.to_str()) {
-            Some("lock" | "unused") => false,
+            Some("lock") => false,
             Some("identity") => is_memory_in_use(path),
             _ => path.exists(),
         },
@@ -143,9 +143,7 @@ fn is_needed(path: &Path) -> bool {
 fn empty(path: &Path) -> io::Result<()> {
     match fs::read_dir(path) {
         Ok(mut entries) => entries.try_for_each(|entry| empty(&entry?.path())),
-        Err(_) if path.extension().is_some_and(|it| it == "identity") => {
-            fs::rename(path, path.with_extension("unused"))
-        }
+        Err(_) if path.extension().is_some_and(|it| it == "identity") => forget_guests(path),
         Err(_) if is_needed(path) => fs::remove_file(path),
         Err(_) => Ok(()),
     }

@@ -41,6 +41,12 @@ pub trait Host: Send {
 
     fn remove_resident(&mut self, resident: Resident);
 
+    /// The volume that a client over TCP has been given for this bare name, if any has.
+    fn meaning_of(&self, name: &str) -> Option<VolumeId>;
+
+    /// The name must have no meaning yet. It fails if too many have.
+    fn give_meaning(&mut self, name: &str, volume: VolumeId) -> io::Result<()>;
+
     /// True when in doubt.
     fn is_running(&self, guest: GuestId) -> bool;
 

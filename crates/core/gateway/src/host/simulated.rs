@@ -22,6 +22,7 @@ struct Machine {
     confirmed_lengths: BTreeMap<VolumeId, usize>,
     barred: BTreeSet<(GuestId, String)>,
     residents: BTreeSet<Resident>,
+    meanings: BTreeMap<String, VolumeId>,
     lost_regions: BTreeSet<VolumeId>,
     ended: BTreeSet<GuestId>,
     programs: BTreeMap<GuestId, Program>,
@@ -110,7 +111,7 @@ impl SimulatedHost {
     pub fn lose_memory(&self) {
         let mut machine = self.machine();
         (machine.regions, machine.barred, machine.residents) = Default::default();
-        machine.confirmed_lengths.clear();
+        (machine.confirmed_lengths, machine.meanings) = Default::default();
     }
 
     /// As when only this volume's file is removed.
@@ -175,6 +176,16 @@ impl Host for SimulatedHost {
         let mut machine = self.machine();
         machine.step();
         machine.residents.remove(&resident);
+    }
+
+    fn meaning_of(&self, name: &str) -> Option<VolumeId> {
+        self.machine().meanings.get(name).copied()
+    }
+
+    fn give_meaning(&mut self, name: &str, volume: VolumeId) -> io::Result<()> {
+        let earlier = self.machine().meanings.insert(name.to_owned(), volume);
+        assert_eq!(earlier, None, "a bare name has been given for two volumes");
+        Ok(())
     }
 
     fn is_running(&self, guest: GuestId) -> bool {

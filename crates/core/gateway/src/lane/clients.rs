@@ -12,7 +12,7 @@ use holdfast_map::{Asker, AttachmentId, Grant, Reason, Terms};
 
 use super::Lane;
 use crate::context::Rare;
-use crate::migration::{Visit, Waiting};
+use crate::migration::{Visit, Waiting, has_lost};
 use crate::volume::{Caller, ClientCall, Volume};
 use crate::{ClientId, Error, Event, GuestId, Origin, Pin, Program, Request, Resident};
 
@@ -77,7 +77,12 @@ impl Lane {
         let present = grant.attachment();
         match (origin, named) {
             (Origin::Remote, Some(named)) => named != present,
-            (Origin::Remote, None) => present.generation > 1,
+            (Origin::Remote, None) => {
+                // What the name meant in an earlier tenure has gone with that memory.
+                present.generation > 1
+                    || self.cx.tenure.since > 1
+                    || self.cx.host.meaning_of(&grant.volume.name).is_some_and(|it| it != volume)
+            }
             (Origin::Local(_), Some(named)) if !grant.volume.is_export() => {
                 named.volume != volume || named.generation > present.generation
             }
@@ -96,8 +101,27 @@ impl Lane {
         self.residents.stranded(&self.cx, is_served)
     }
 
+    /// Whether any guest may have had a volume here without leaving a note.
+    pub fn has_unknown_guests(&self) -> bool {
+        !self.cx.tenure.unknown_before.is_zero()
+    }
+
+    /// Whether a client that asks for a volume which the lane lacks may have had it.
+    fn is_deposed(&self, volume: VolumeId, origin: Origin, named: Option<AttachmentId>) -> bool {
+        let Origin::Local(guest) = origin else {
+            return named.is_some() && self.knows_its_volumes();
+        };
+        // Several volumes of one name share its sockets, whichever lanes they had.
+        let name = self.stranded().find(|it| it.volume == volume).map(|it| it.name);
+        let notes = self.cx.host.residents();
+        self.cx.host.started_at(guest) < self.cx.tenure.unknown_before
+            || notes
+                .iter()
+                .any(|it| it.guest == guest && Some(it.name) == name && has_lost(&self.cx, it))
+    }
+
     /// Fails unless the volume is attached here, or visited from here, and is not being let go; or
-    /// unless the guest is [stranded](Self::stranded).
+    /// unless it has left, and the client may have had it.
     pub fn connect_named(
         &mut self,
         id: ClientId,
@@ -106,14 +130,20 @@ impl Lane {
         named: Option<AttachmentId>,
     ) -> Result<(), Error> {
         let Some(grant) = self.grant_of(volume) else {
-            let is_it = |it: Resident| (it.volume, Origin::Local(it.guest)) == (volume, origin);
-            let is_stranded = self.stranded().any(is_it);
-            return is_stranded
+            return self
+                .is_deposed(volume, origin, named)
                 .then(|| self.connect_for_errors(id, volume, origin))
                 .ok_or(Error::Revoked);
         };
-        if self.is_misnamed(volume, origin, named) {
-            let name = grant.attachment().full_name(&grant.volume.name);
+        let (grant, state) = (grant.clone(), ClientState::New(Reason::Stranger));
+        let name = &grant.volume.name;
+        let is_bare = origin == Origin::Remote && named.is_none();
+        if self.is_misnamed(volume, origin, named)
+            || (is_bare
+                && self.cx.host.meaning_of(name).is_none()
+                && self.cx.host.give_meaning(name, volume).is_err())
+        {
+            let name = grant.attachment().full_name(name);
             tracing::error!(
                 "a client that may have had another disk gets I/O errors; a new one must ask for {name}"
             );
@@ -123,7 +153,6 @@ impl Lane {
         if self.volumes.get(&volume).is_some_and(|it| grant.releasing && !self.is_in_use(it)) {
             return Err(Error::Releasing);
         }
-        let (grant, state) = (grant.clone(), ClientState::New(Reason::Stranger));
         let joined = grant.visits.date();
         let mut client =
             Client { volume, origin, barred: false, joined, has_written: false, state };

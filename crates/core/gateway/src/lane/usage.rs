@@ -52,6 +52,13 @@ impl Lane {
         let mut report = VolumeReport { step: self.owners_move(volume), ..volume.report() };
         report.clients += self.expected_guests(&volume.grant).count() as u32;
         report.clients += u32::from(volume.expects_remote_client());
+        let mut parked = self.parked.of(report.volume);
+        if report.state == VolumeState::Serving
+            && volume.is_starved()
+            && parked.any(|it| it.request.is_write())
+        {
+            report.state = VolumeState::ShortOfMemory;
+        }
         if volume.may_be_released() && !self.is_in_use(volume) {
             report.state = VolumeState::Released;
         }

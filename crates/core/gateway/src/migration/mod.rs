@@ -10,6 +10,6 @@ mod visit;
 
 pub use parked::{Parked, Waiting};
 pub use proxied::ProxiedRequests;
-pub use residents::Residents;
+pub use residents::{Residents, has_lost};
 pub use stays::Stays;
 pub use visit::Visit;

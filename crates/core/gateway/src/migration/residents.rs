@@ -63,6 +63,11 @@ fn is_current(cx: &Context, grant: &Grant, note: &Resident) -> bool {
         && (note.generation >= grant.visits.terms.first || was_forced_here)
 }
 
+/// Whether its guest may come back for its volume, given that this has left.
+pub fn has_lost(cx: &Context, note: &Resident) -> bool {
+    !note.has_hung_up || cx.host.is_barred(note.guest, note.name.as_str())
+}
+
 impl Residents {
     pub fn recall(cx: &mut Context) -> Self {
         let own = cx.host.residents().into_iter().filter(|it| cx.config.serves(it.volume));
@@ -100,10 +105,7 @@ impl Residents {
         is_served: impl Fn(VolumeId) -> bool,
     ) -> impl Iterator<Item = Resident> {
         let all = self.0.values().map(|note| note.resident);
-        all.filter(move |it| {
-            !is_served(it.volume)
-                && (!it.has_hung_up || cx.host.is_barred(it.guest, it.name.as_str()))
-        })
+        all.filter(move |it| !is_served(it.volume) && has_lost(cx, it))
     }
 
     pub fn newest_writer(&self, cx: &Context, grant: &Grant) -> u64 {

@@ -177,6 +177,10 @@ impl Retention {
         self.free.len() == self.slots
     }
 
+    pub fn is_starved(&self) -> bool {
+        self.starved
+    }
+
     pub fn mark(&self) -> Mark {
         Mark(self.next_ticket)
     }

@@ -381,16 +381,21 @@ fn a_tcp_client_that_reconnects_after_a_rollback_gets_errors() {
     assert_eq!(rig.state(), VolumeState::Released, "one that gets only errors is no user");
 }
 
-/// A certificate for a client holds its volumes by id. But `--nbd-plain` and an administrator's do not.
 #[test]
-#[should_panic(expected = "goes on with another disk")]
-fn known_bug_a_bare_name_over_tcp_opens_the_next_volume_of_that_name() {
-    let mut rig = Rig::new();
-    rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
-    rig.kill();
-    change_visits(&mut rig, |grant| grant.volume.id = VolumeId(6));
-    let answer = ask_by_name(&mut rig, Origin::Remote, None, read(0));
-    assert!(answer == BARRED, "it goes on with another disk");
+fn a_bare_name_over_tcp_never_opens_the_next_volume_of_that_name() {
+    for reboots in [false, true] {
+        let mut rig = Rig::new();
+        rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
+        if reboots {
+            (rig.host, rig.tenure.since) = (Default::default(), 2);
+        }
+        rig.kill();
+        change_visits(&mut rig, |grant| grant.volume.id = VolumeId(6));
+        let answer = ask_by_name(&mut rig, Origin::Remote, None, read(0));
+        assert!(answer == BARRED, "it goes on with another disk");
+        let named = full_name(&rig);
+        assert_eq!(ask_by_name(&mut rig, Origin::Remote, named, read(0)), filled(0));
+    }
 }
 
 /// Tools come and go after the gateway's restart, before the idle guest has reconnected.
@@ -471,8 +476,7 @@ fn assert_deposed_client_gets_errors(mut rig: Rig, origin: Origin) {
 }
 
 #[test]
-#[should_panic(expected = "it is turned away, and so waits")]
-fn known_bug_a_deposed_client_over_tcp_waits() {
+fn a_deposed_client_over_tcp_gets_errors() {
     let mut rig = Rig::new();
     rig.lane.disconnect(CLIENT);
     rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
@@ -480,8 +484,7 @@ fn known_bug_a_deposed_client_over_tcp_waits() {
 }
 
 #[test]
-#[should_panic(expected = "it is turned away, and so waits")]
-fn known_bug_a_deposed_client_waits_if_the_shared_memory_was_lost() {
+fn a_deposed_client_gets_errors_if_the_shared_memory_was_lost() {
     let mut rig = Rig::new();
     rig.host.lose_memory();
     rig.tenure = Tenure { since: 2, unknown_before: Duration::from_secs(60) };

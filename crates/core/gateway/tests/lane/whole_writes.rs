@@ -402,8 +402,7 @@ fn a_successors_read_leaves_no_half_of_a_write_in_a_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "the write waits, and the managers hear nothing of it")]
-fn known_bug_a_large_write_stalls_unreported_while_shared_memory_is_full() {
+fn a_large_write_that_waits_for_shared_memory_is_reported() {
     let mut rig = Rig::new();
     rig.host.set_full(true);
     let before = report(&rig);
@@ -415,6 +414,10 @@ fn known_bug_a_large_write_stalls_unreported_while_shared_memory_is_full() {
     }
     let is_silent = rig.answer(tag).is_none() && report(&rig) == before;
     assert!(!is_silent, "the write waits, and the managers hear nothing of it");
+    assert_eq!(rig.state(), VolumeState::ShortOfMemory);
+    rig.host.set_full(false);
+    rig.pass(1000);
+    assert_eq!((rig.answer(tag), rig.state()), (DONE, VolumeState::Serving));
 }
 
 /// QEMU has stopped the source's ring, and the destination has asked for the volume.

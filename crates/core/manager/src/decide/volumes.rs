@@ -321,7 +321,9 @@ pub fn state<'a>(
         Some(control::VolumeState::Failed(_)) => VolumeState::Failed,
         _ if attachment.releasing => VolumeState::Detaching,
         Some(control::VolumeState::Waiting) if sized => VolumeState::Waiting,
-        Some(control::VolumeState::Serving) if sized => VolumeState::Serving,
+        Some(control::VolumeState::Serving | control::VolumeState::ShortOfMemory) if sized => {
+            VolumeState::Serving
+        }
         _ => VolumeState::Unconfirmed,
     };
     (state, report)

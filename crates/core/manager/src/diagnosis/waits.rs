@@ -80,7 +80,9 @@ fn examine_guests(view: View, status: &mut Status) {
     let traffic = view.traffic().flat_map(|traffic| &traffic.busiest);
     let stalled = traffic.filter(|it| it.stalled_for >= Some(LONG));
     let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for volume in stalled.filter_map(|it| view.map.volumes.get(&it.volume)) {
+    let stalled = stalled.filter_map(|it| view.map.volumes.get(&it.volume));
+    for volume in stalled.chain(view.map.volumes.values().filter(|it| is_short_of_memory(view, it)))
+    {
         by_cause.entry(why_guests_wait(view, volume)).or_default().push(&volume.spec.name);
     }
     for ((cause, remedy), mut names) in by_cause {
@@ -93,11 +95,22 @@ fn examine_guests(view: View, status: &mut Status) {
     }
 }
 
+fn is_short_of_memory(view: View, volume: &VolumeRecord) -> bool {
+    let (_, report) = volumes::state(view, volume);
+    report.is_some_and(|it| it.state == holdfast_wire::control::VolumeState::ShortOfMemory)
+}
+
 fn why_guests_wait(view: View, volume: &VolumeRecord) -> (String, &'static str) {
     let groups = Vec::from_iter(affected::stripes(volume).map(|(_, group)| group));
     let is_stalled = |id: &GroupId| view.map.groups.get(id).is_none_or(|it| !view.is_serving(it));
     if groups.iter().any(is_stalled) {
         ("a group is not serving".to_owned(), "See what is said of the groups.")
+    } else if is_short_of_memory(view, volume) {
+        let cause = format!("the shared memory of {} is full", gateway(view, volume));
+        (
+            cause,
+            "Free or enlarge the file system of its `--retain-dir`. Large writes wait for that.",
+        )
     } else if let Some(awaited) = awaited_by_handover(view, volume) {
         (format!("they wait for {awaited}"), "Check that both gateways reach the managers.")
     } else if view.lacks_headroom(&volume.spec.groups) {

@@ -217,3 +217,18 @@ fn creations_share_transactions_and_still_get_distinct_names_and_ids() {
     assert_eq!(shares, [450 * 16 / 48; 48]);
     assert_eq!(volumes.iter().map(|volume| volume.id.number()).max(), Some(450));
 }
+
+#[test]
+fn status_says_that_a_hypervisors_shared_memory_is_full() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "hv", 1);
+    world.volume(0, create("db", SIZE, 1));
+    let volume = world.volume(0, attach("hv", false));
+    for state in [VolumeState::ShortOfMemory, VolumeState::Serving] {
+        let is_full = state == VolumeState::ShortOfMemory;
+        let shown = report_as_of(&mut world, "hv", &volume, (state, None), 0);
+        assert_eq!(shown.state, api::VolumeState::Serving);
+        let problems = format!("{:?}", world.status(0).problems);
+        assert_eq!(problems.contains("the shared memory of gateway hv is full"), is_full);
+    }
+}

@@ -42,6 +42,20 @@ fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
     assert!(run("nbdinfo", &[&format!("nbd://{address}/mine")]).is_err());
     await_audit(&cluster, "a stranger", "does not use TLS")?;
 
+    // An administrator's certificate holds no volume by id, so a bare name could mean any disk.
+    let admin = cluster.dir().join("admin");
+    fs::create_dir(&admin)?;
+    fs::copy(format!("{folder}/ca-cert.pem"), admin.join("ca-cert.pem"))?;
+    for name in ["client-cert.pem", "client-key.pem"] {
+        fs::copy(cluster.dir().join("credentials/admin-root.pem"), admin.join(name))?;
+    }
+    let as_admin = |name: &str| {
+        let uri = format!("nbds://{address}/{name}?tls-certificates={}", admin.display());
+        run("nbdcopy", &[&uri, &file])
+    };
+    as_admin(&mine.export)?;
+    assert!(as_admin("mine").is_err(), "it could be the next volume of that name");
+
     let mut waiting = Command::new("qemu-io");
     waiting.args(qemu).args(["-c", "write -P 8 0 4k", "-c", "sleep 600000"]);
     let _waiting = shell::Running::start(&mut waiting)?;

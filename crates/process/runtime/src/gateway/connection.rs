@@ -41,6 +41,8 @@ pub struct Connection {
     pub volume: VolumeId,
     /// What its handshake asked for, unless that was a bare name.
     pub named: Option<AttachmentId>,
+    /// It came over TCP for a volume that has left.
+    pub is_deposed: bool,
     /// Of a client that came over TCP.
     pub client: Option<Certificate>,
     pub buffered: Buffered,
@@ -83,6 +85,7 @@ impl Connection {
             socket: Box::new(socket),
             session,
             named: None,
+            is_deposed: false,
             buffered: Buffered::default(),
             charged_bytes: 0,
             client: None,

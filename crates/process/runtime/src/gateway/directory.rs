@@ -44,12 +44,20 @@ impl Frontend {
     }
 }
 const LOCK_FILE: &str = "sockets.lock";
+/// The highest ids stand for volumes of which only the names are known.
+const MOST_STAND_INS: u64 = 4096;
+
+fn is_stand_in(volume: VolumeId) -> bool {
+    volume.0 > u64::MAX - MOST_STAND_INS
+}
 
 pub struct Directory {
     /// As guests are told it.
     dir: PathBuf,
     /// Whether `dir` is a link to the configured directory, whose own path would not do.
     is_alias: bool,
+    /// Of the sockets that the last process left, each with an id that stands in for its volume's.
+    pub former_names: Vec<(VolumeId, String)>,
     state: Mutex<State>,
     _lock: File,
 }
@@ -74,6 +82,9 @@ impl Directory {
         let is_alias = !GatewayInfo::suits_a_uri(real.as_os_str().as_encoded_bytes());
         let dir = if is_alias { make_alias(&real)? } else { real };
         let unclaimed = listen_again(&dir).map_err(GatewayError::at(configured))?;
+        let names = unclaimed.keys().filter_map(|it| Some(it.file_stem()?.to_str()?.to_owned()));
+        let former_names =
+            (0..MOST_STAND_INS).map(|it| VolumeId(u64::MAX - it)).zip(names).collect();
         let state = State {
             volumes: BTreeMap::new(),
             unclaimed,
@@ -81,7 +92,7 @@ impl Directory {
             lanes_starting: lanes,
             spares: BTreeMap::new(),
         };
-        Ok(Self { dir, is_alias, state: Mutex::new(state), _lock })
+        Ok(Self { dir, is_alias, former_names, state: Mutex::new(state), _lock })
     }
 
     /// The sockets stay, to tell the next process where guests will knock.
@@ -123,7 +134,8 @@ impl Directory {
     /// Makes sockets for a volume that has left, unless the name is in use. Any volume may take it.
     pub fn publish_vacated(&self, volume: VolumeId, name: &str) -> Option<[UnixListener; 2]> {
         let mut state = self.state();
-        if state.volumes.contains_key(name) || state.vacated.contains_key(name) {
+        let stays = |&old: &VolumeId| !is_stand_in(old) || is_stand_in(volume);
+        if state.volumes.contains_key(name) || state.vacated.get(name).is_some_and(stays) {
             return None;
         }
         let [nbd, vhost] = Frontend::ALL.map(|it| bind(&it.socket(&self.dir, name)).ok());
@@ -174,6 +186,10 @@ impl Directory {
 
     pub fn is_complete(&self) -> bool {
         self.state().lanes_starting == 0
+    }
+
+    pub fn has(&self, volume: VolumeId) -> bool {
+        self.state().volumes.values().any(|&(id, _)| id == volume)
     }
 
     pub fn id_of(&self, name: &str) -> Option<VolumeId> {

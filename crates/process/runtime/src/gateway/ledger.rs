@@ -17,6 +17,8 @@ use holdfast_block::{ChecksumKey, VolumeId};
 const ENTRY_BYTES: usize = 256;
 /// So many are kept free, for the time when the file system is full.
 const SPARE_ENTRIES: usize = 256;
+/// Begins the only lines that tell of clients which can outlive this machine.
+pub const MEANING: &str = "meaning/";
 
 pub struct Ledger(Mutex<Entries>);
 
@@ -50,8 +52,15 @@ fn lines_in(bytes: &[u8]) -> Option<Vec<&str>> {
 /// Whether this identity file tells of any guest or retained write. True when in doubt.
 pub fn is_in_use(identity: &Path) -> bool {
     let bytes = std::fs::read(identity).unwrap_or_default();
-    let is_idle = |line: &&str| line.is_empty() || line.starts_with("tcp/");
+    let is_idle = |line: &&str| line.is_empty() || line.starts_with(MEANING);
     !lines_in(&bytes).is_some_and(|lines| lines.iter().skip(1).all(is_idle))
+}
+
+/// For a pretended power cut, which has ended the machine's guests and taken its other files.
+pub fn forget_guests(identity: &Path) -> io::Result<()> {
+    let Some(ledger) = Ledger::open(identity)? else { return Ok(()) };
+    let lines = ledger.after("");
+    lines.iter().filter(|it| !it.starts_with(MEANING)).try_for_each(|it| ledger.remove(it))
 }
 
 impl Entries {

@@ -35,7 +35,7 @@ use mio::Waker;
 use self::directory::Directory;
 pub use self::directory::volume_at;
 use self::lane_loop::LaneLoop;
-pub use self::ledger::is_in_use as is_memory_in_use;
+pub use self::ledger::{forget_guests, is_in_use as is_memory_in_use};
 use self::remote::Knock;
 pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;
@@ -90,6 +90,7 @@ impl GatewayError {
 /// What the lanes share.
 struct Shared {
     directory: Directory,
+    host: SharedHost,
     keyring: Arc<Keyring>,
     /// One for each lane.
     doors: Vec<Door>,
@@ -141,6 +142,7 @@ impl Gateway {
         }
         let shared = Arc::new(Shared {
             directory,
+            host: host.clone(),
             keyring: keyring.clone(),
             doors,
             stopping: AtomicBool::new(false),

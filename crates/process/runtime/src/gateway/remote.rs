@@ -1,7 +1,7 @@
 //! NBD over TCP, up to the moment when a client has chosen its volume.
 //!
 //! Invariant: a lane gets only clients whose certificate names that volume, and until then a client
-//! costs no lane anything and learns of no other volume.
+//! costs no lane anything and learns of no other volume. One whose volume has left is let in, to get errors.
 
 use std::cell::Cell;
 use std::io;
@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use holdfast_block::VolumeId;
-use holdfast_gateway::Origin;
+use holdfast_gateway::{Host, Origin};
 use holdfast_map::AttachmentId;
 use holdfast_nbd::server::{Event, Export, Exports, Limits, Session};
 use holdfast_trust::{Anonymous, Certificate, Distrust, Role, distrust_in};
@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::Shared;
 use super::connection::Connection;
-use super::translate::ByFullName;
+use super::translate::{self, ByFullName};
 use crate::now;
 use crate::tls::{self, Task, TlsStream};
 
@@ -30,6 +30,8 @@ const NEGOTIATION_LIMIT: Duration = Duration::from_secs(30);
 /// A client that has died holds up its successor's requests for the blocks that it last wrote.
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 30_000;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// No attachment has it.
+const NO_GENERATION: u64 = u64::MAX;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum NbdAccess {
@@ -89,10 +91,10 @@ impl Remote {
         let mut session = Session::new(Limits::default());
         let mut visible = Visible { shared: &self.shared, client: None, was_denied: false };
         let volume = visible.negotiate(&mut stream, &mut session).await?;
-        let (volume, named) = volume.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let choice = volume.ok_or(io::ErrorKind::UnexpectedEof)?;
         let socket = mio::net::TcpStream::from_std(stream.into_std()?);
-        let mut connection = Connection::resume(socket, session, Origin::Remote, volume);
-        connection.named = named;
+        let mut connection = Connection::resume(socket, session, Origin::Remote, choice.volume);
+        (connection.named, connection.is_deposed) = (choice.named, choice.has_left);
         Ok(connection)
     }
 
@@ -123,11 +125,12 @@ impl Remote {
             let who = Culprit::Named(client.identity.to_string());
             self.refuse(from, who, "the volume is not granted to it");
         }
-        let (volume, named) = volume?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let choice = volume?.ok_or(io::ErrorKind::UnexpectedEof)?;
         let (socket, tls) = stream.into_inner();
         let socket = TlsStream::new(mio::net::TcpStream::from_std(socket.into_std()?), tls.into());
-        let mut connection = Connection::resume(socket, session, Origin::Remote, volume);
-        (connection.client, connection.named) = (Some(client), named);
+        let mut connection = Connection::resume(socket, session, Origin::Remote, choice.volume);
+        (connection.named, connection.is_deposed) = (choice.named, choice.has_left);
+        connection.client = Some(client);
         Ok(connection)
     }
 
@@ -146,6 +149,14 @@ impl Remote {
     }
 }
 
+/// What a client has asked for.
+struct Choice {
+    volume: VolumeId,
+    named: Option<AttachmentId>,
+    /// To refuse it would look like a restart, which QEMU waits out.
+    has_left: bool,
+}
+
 /// The volumes that one client may know of.
 struct Visible<'a> {
     shared: &'a Shared,
@@ -159,17 +170,18 @@ impl Visible<'_> {
         &mut self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         session: &mut Session,
-    ) -> io::Result<Option<(VolumeId, Option<AttachmentId>)>> {
+    ) -> io::Result<Option<Choice>> {
         loop {
             let event = {
                 let asked = Asked(self, Cell::new(false));
-                let event = session.poll(&ByFullName(&asked));
+                let event = session.poll(&asked);
                 self.was_denied |= asked.1.get();
                 event.map_err(io::Error::other)?
             };
             if let Some(Event::Opened(export)) = event {
-                let (name, named) = AttachmentId::split(&export.name);
-                return Ok(self.id_of(name).map(|volume| (volume, named)));
+                // A client must not be given a volume that has come since it was told of none.
+                let has_left = export.size == translate::departed("").size;
+                return Ok(self.choose(&export.name).filter(|it| it.has_left == has_left));
             }
             let (was_saturated, mut output) = (session.is_saturated(), Vec::new());
             session.write_to(&mut output)?;
@@ -187,11 +199,35 @@ impl Visible<'_> {
         }
     }
 
+    fn is_granted(&self, id: &VolumeId) -> bool {
+        self.client.is_none_or(|it| it.identity.role == Role::Admin || it.volumes.contains(id))
+    }
+
     fn id_of(&self, name: &str) -> Option<VolumeId> {
-        let is_granted = |id: &VolumeId| {
-            self.client.is_none_or(|it| it.identity.role == Role::Admin || it.volumes.contains(id))
+        self.shared.directory.id_of(name).filter(|id| self.is_granted(id))
+    }
+
+    fn choose(&self, asked: &str) -> Option<Choice> {
+        let (directory, (name, named)) = (&self.shared.directory, AttachmentId::split(asked));
+        let Some(volume) = self.id_of(name) else {
+            let meant = match (named, self.client) {
+                (Some(named), _) => vec![named.volume],
+                (None, Some(client)) => client.volumes.clone(),
+                (None, None) => Vec::from_iter(self.shared.host.meaning_of(name)),
+            };
+            let volume = meant.into_iter().find(|id| self.is_granted(id) && !directory.has(*id))?;
+            let named = Some(AttachmentId { volume, generation: NO_GENERATION });
+            return Some(Choice { volume, named, has_left: true });
         };
-        self.shared.directory.id_of(name).filter(|id| is_granted(id))
+        // The lane judges a bare name by what it has meant on this machine. That is enough only for
+        // a plain client, since others can reach a new machine at the same address. But most
+        // certificates hold their volumes by id.
+        let generation = self.client.map(|it| match it.identity.role {
+            Role::Admin => NO_GENERATION,
+            _ => directory.find(name).is_some_and(|it| !it.read_only).into(),
+        });
+        let named = named.or(generation.map(|generation| AttachmentId { volume, generation }));
+        Some(Choice { volume, named, has_left: false })
     }
 }
 
@@ -200,7 +236,10 @@ struct Asked<'a>(&'a Visible<'a>, Cell<bool>);
 
 impl Exports for Asked<'_> {
     fn find(&self, name: &str) -> Option<Export> {
-        let found = self.0.id_of(name).and_then(|_| self.0.shared.directory.find(name));
+        let found = self.0.choose(name).and_then(|choice| match choice.has_left {
+            true => Some(translate::departed(name)),
+            false => ByFullName(&self.0.shared.directory).find(name),
+        });
         self.1.set(self.1.get() || found.is_none());
         // A rewrite waits until TCP has acknowledged the last answer for its blocks. On the same
         // connection it carries that acknowledgement itself, but on another it could wait 40 ms.

@@ -19,12 +19,14 @@ use holdfast_wire::control::Incarnation;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::io::Errno;
 
-use super::ledger::Ledger;
+use super::ledger::{Ledger, MEANING};
 use super::mapped_region::MappedRegion;
 use super::{GatewayError, guest_process, lock, make_own_dir};
 use crate::entropy;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// They are never forgotten. A further volume needs its full name over TCP.
+const MOST_MEANINGS: usize = 1024;
 
 /// The files are `VOLUME.retained`, and `MEMORY.identity` with the [`Ledger`]. That has the notes and
 /// the bars, except that a bar on processes which the gateway cannot see is an empty file,
@@ -85,26 +87,25 @@ fn resident_in(line: &str) -> Option<Resident> {
     })
 }
 
-/// The memory's identity, and its ledger. A file has the name `MEMORY.unused` until it is one.
+/// The memory's identity, and its ledger.
 fn open_ledger(dir: &Path, names: &[String]) -> io::Result<(u64, Ledger)> {
-    let find = |suffix| names.iter().find_map(|name| name.strip_suffix(suffix)?.parse().ok());
-    let path = |memory: u64, extension| dir.join(format!("{memory}.{extension}"));
-    if let Some(memory) = find(".identity") {
-        if let Some(ledger) = Ledger::open(&path(memory, "identity"))? {
+    let path = |memory: u64| dir.join(format!("{memory}.identity"));
+    if let Some(memory) = names.iter().find_map(|it| it.strip_suffix(".identity")?.parse().ok()) {
+        if let Some(ledger) = Ledger::open(&path(memory))? {
             return Ok((memory, ledger));
         }
         tracing::error!("{} is damaged, so the memory counts as lost", dir.display());
-        fs::remove_file(path(memory, "identity"))?;
+        fs::remove_file(path(memory))?;
     }
-    let memory = find(".unused").unwrap_or_else(entropy);
-    let ledger = Ledger::create(&path(memory, "unused"))?;
+    let (memory, draft) = (entropy(), dir.join("draft"));
+    let ledger = Ledger::create(&draft)?;
     // What they hold can no longer be sent, but it tells whose writes are lost.
     for name in names {
         if let Some(volume) = name.strip_suffix(".retained").and_then(|it| it.parse().ok()) {
             ledger.record_length(VolumeId(volume), dir.join(name).metadata()?.len() as usize)?;
         }
     }
-    fs::rename(path(memory, "unused"), path(memory, "identity"))?;
+    fs::rename(draft, path(memory))?;
     Ok((memory, ledger))
 }
 
@@ -237,6 +238,17 @@ impl Host for SharedHost {
     fn remove_resident(&mut self, resident: Resident) {
         self.notes().remove(&resident);
         let _ = self.ledger.remove(&resident_line(resident));
+    }
+
+    fn meaning_of(&self, name: &str) -> Option<VolumeId> {
+        self.ledger.after(&format!("{MEANING}{name}/")).first()?.parse().ok().map(VolumeId)
+    }
+
+    fn give_meaning(&mut self, name: &str, volume: VolumeId) -> io::Result<()> {
+        if self.ledger.after(MEANING).len() >= MOST_MEANINGS {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        self.ledger.put(None, &format!("{MEANING}{name}/{}", volume.0))
     }
 
     fn is_running(&self, guest: GuestId) -> bool {

@@ -46,6 +46,12 @@ pub fn export(volume: &VolumeSpec) -> Export {
     Export { read_only: volume.is_export(), ..Export::new(&volume.name, volume.size_bytes) }
 }
 
+/// Stands in for a volume that has left. QEMU insists that a disk is no worse than it was when it
+/// reconnects, so this is writable, and larger than any volume.
+pub fn departed(name: &str) -> Export {
+    Export::new(name, 1 << 62)
+}
+
 /// Offers the same exports by any full name too. Whether it is the right one, their lane decides.
 pub struct ByFullName<'a>(pub &'a dyn Exports);
 

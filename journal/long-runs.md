@@ -137,7 +137,7 @@ Only the first has been traced and mended, and no long run has followed that. Re
 | Seeds | What happens |
 |---|---|
 | 30051017057 | **A wrong answer, since mended.** A backup read zeros from a snapshot. One of its blocks was rotten, so the read waited for a repair. The other copy had applied the volume's delete meanwhile, and answered that the block was absent, which was pasted into the read. We first blamed a slow node of the index, and added a check for a delete that only hid this trigger. [bug-late-survivor-reads-zeros.md](bug-late-survivor-reads-zeros.md) has the true cause and its fix. |
-| 30021020190, 30072003338 | **A flush succeeds although too few copies are reachable**, 68 and 98 ms after they were lost. Both are in the `migrations` profile. Both are within the time for which a gateway may answer an empty flush by itself. The checker objects because the same guest had an unanswered write, which we suspect was waiting for a handover. |
+| 30021020190, 30072003338 | **A flush succeeds although too few copies are reachable**, 68 and 98 ms after they were lost. Both are in the `migrations` profile. Both are within the time for which a gateway may answer an empty flush by itself. The checker objects because the same guest had an unanswered write, which we suspect was waiting for a handover. **Since explained:** [the checker took two QEMUs for one guest](bug-flush-succeeds-without-copies.md). |
 | 30073002778 | A volume or snapshot comes or goes, in a run that loses the map. |
 | 30020005184, 30032023782, 30035025754, and nine like them | An operator's command is refused. |
 | 30048003759, 30055007582, 30061024348 | The managers do not answer. |

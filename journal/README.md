@@ -118,6 +118,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [The balancer of a large cluster moved groups in circles](bug-balancer-moves-in-circles.md)
+- [A bare name over TCP entered the next volume of that name](bug-bare-name-enters-the-next-volume.md)
 - [A dirty bitmap changed its baseline](bug-bitmap-changes-its-baseline.md)
 - [Both counted copies were lost before their witness had its delta](bug-both-copies-are-lost-before-the-delta.md)
 - [Both sides of a live fork changed one volume](bug-both-sides-of-a-live-fork-change-one-volume.md)
@@ -142,9 +143,11 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)
 - [A format changed, and its version did not](bug-format-changes-under-its-version.md)
 - [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
+- [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
 - [The gateway panicked when a flattening clone migrated](bug-gateway-panics-migrating-a-flattening-clone.md)
+- [A write that was given up left its half in a snapshot](bug-given-up-write-leaves-its-half.md)
 - [A group forgot that it had lost saved writes](bug-group-forgets-that-it-is-behind.md)
 - [A hung drive kept its server from restarting](bug-hung-drive-keeps-its-server-from-restarting.md)
 - [A hypervisor's huge name made `status` panic](bug-hypervisor-gives-a-huge-name.md)
@@ -211,6 +214,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Two dead servers of six stopped all writes](bug-two-of-six-servers-stop-all-writes.md)
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
+- [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)
 - [A gateway's restart reversed a vhost-user guest's overlapping writes](bug-vhost-restart-reorders-writes.md)
 - [A visitor stayed for as long as it liked](bug-visitor-stays-until-dismissed.md)
@@ -219,3 +223,4 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
 - [A witness that had limped stayed on probation for ever](bug-witness-never-ends-its-probation.md)
 - [A write overtook a refused one](bug-write-overtakes-a-refused-one.md)
+- [Zeros in shared memory passed for emptiness, and a missing note for a new guest](bug-zeros-pass-for-an-empty-memory.md)

@@ -131,6 +131,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
+- [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
 - [Failovers that fed themselves](bug-failovers-feed-themselves.md)
@@ -164,6 +165,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [An old image blocked its own succession](bug-late-survivor-old-image-blocks-succession.md)
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
+- [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
+- [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
@@ -183,11 +186,13 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
 - [A retired rack counted as dark for ever](bug-removed-rack-counts-as-dark.md)
+- [A repeated transaction landed in two etcds](bug-repeated-transaction-lands-in-two-etcds.md)
 - [A resend that had no room held back its volume's trims](bug-resend-holds-back-trims.md)
 - [A snapshot held half of a write that could not be staged, or had lost its pin](bug-restart-forgets-a-write-that-waits-for-space.md)
 - [A restored etcd lost a volume, or undid a command](bug-restored-etcd-loses-a-volume.md)
 - [The last good copy of a block was erased](bug-returning-copies-erased-despite-lost-block.md)
 - [A returning drive did not notice an image that was under a second old](bug-returning-drive-misses-a-young-image.md)
+- [A record that returned lost to the rebuilt one](bug-returning-record-loses-to-the-rebuilt-one.md)
 - [A revoked server's file could forge tokens for ever](bug-revoked-server-forges-tokens.md)
 - [A scrub did not say what it had not compared, and a restart forgot what it had found](bug-scrub-is-silent-about-what-it-skipped.md)
 - [A scrub passed copies that held different writes](bug-scrub-passes-copies-that-differ.md)

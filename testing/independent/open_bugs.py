@@ -14,10 +14,4 @@ OPEN_BUGS = {
     "let-go-before-the-rot-is-seen": "the same (D8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "old-receipt": "a gateway that was away for four epochs cannot prove a loss (D9)",
-    "zeroed-file": "retained writes that are overwritten with zeros are lost in silence (G1)",
-    "half-refused-and-given-up": "a snapshot keeps half of a write that was given up (S1)",
-    "removed-note": "a guest whose note is removed passes for a new one (O2)",
-    "bare-name-over-tcp": "a TCP client goes on with the next volume of its name (O2)",
-    "deposed-over-tcp": "a deposed TCP client waits instead of getting EIO (O2)",
-    "deposed-without-memory": "so does a guest whose host has lost its shared memory (O2)",
 }

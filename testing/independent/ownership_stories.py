@@ -397,7 +397,7 @@ def lost_memory(w, harm_its_file=None):
         w.cut("--servers")
     cluster.kill(host.gateway)
     old.boot.deposed = time.monotonic()
-    files = [path for path in folder.rglob("*") if path.is_file()]
+    files = folder.rglob("*.retained")
     harm_its_file(max(files, key=os.path.getsize)) if harm_its_file else cluster.erase(folder)
     cluster.start()
     if harm_its_file and comes_true(lambda: cluster.json("volume", "show", old.volume)["failure"], 15):

@@ -108,9 +108,11 @@ def removed_note(w):
         name = outdate(w, old)
 
         def remove_notes(now):
-            for note in list(retain_dir(w, host.gateway).rglob("*.resident")) if now == when else []:
-                cluster.erase(note)
-                w.reached["notes removed"] += 1
+            """A note is in some file's name, or in its contents."""
+            for file in list(retain_dir(w, host.gateway).rglob("*")) if now == when else []:
+                if file.suffix == ".resident" or (file.is_file() and b".resident" in file.read_bytes()):
+                    cluster.erase(file)
+                    w.reached["notes removed"] += 1
 
         remove_notes("before the kill")
         cluster.kill(host.gateway)

@@ -23,6 +23,9 @@ If such a resend gets `ENOSPC`, the staged write may still be under way. Nobody 
 
 A staged write is also checked when it is read back. Damage to the shared memory under a running gateway used to be written to the disk, and now fails the volume.
 
+**A first version** let a read pass while somebody held the write's pin, as reads always had. The independent check's `half-refused-and-given-up` then saw a block change under the next guest.
+The answer to the gateway's own try carries a pin too, for just long enough. A guest that has died unnoticed would do the same, so now every read waits.
+
 **What we decided against.**
 
 | Option | Why not |
@@ -34,7 +37,7 @@ A staged write is also checked when it is read back. Damage to the shared memory
 **What is left.** If the volume's share of the reserve is spent too, the read or the handover waits for space, as it would for any resend. Other requests go on, so a guest can trim.
 A write that *fails* over NBD may still be in a snapshot in part, just as it is in the volume.
 
-**Tests.** In `whole_writes.rs`, the two known bugs' tests now pass as they were: `a_successors_read_leaves_no_half...` and `a_handover_does_not_wait_for_space...`. The last eight there are new. The planted bugs are
+**Tests.** In `whole_writes.rs`, the two known bugs' tests now pass as they were: `a_successors_read_leaves_no_half...` and `a_handover_does_not_wait_for_space...`. The last nine there are new. The planted bugs are
 `half-done-write-passed`, `refused-rest-not-insisted-on`, `lookalike-passes-for-a-resend`, `released-with-a-write-half-done` and `damaged-staged-write-sent`. Five older ones went with the code that they were in.
 Three tests expected the write to be given up, and now expect it to be finished first: `a_write_that_is_half_done_changes_nothing...`, `nobody_else_makes...` and `the_rest_of_a_write_is_not_hidden_by_another_clients_patch`.
 

@@ -32,7 +32,7 @@ A bar on processes that the gateway cannot see is still a file, because an opera
 
 **Tests.** `identity::no_zeros_in_a_retained_file_pass_for_an_empty_place` zeroes each sector in turn, and catches `zeros-pass-for-blank`.
 `no_note_or_bar_can_be_lost_unless_the_whole_memory_is` damages the real files in every way, and catches `damaged-ledger-believed`. It replaces the known bug's test, which removed
-a note through the very call by which the gateway forgets a guest, and so no fix could have passed it. The independent check has the story `zeroed-file`.
+a note through the very call by which the gateway forgets a guest, and so no fix could have passed it. The independent check has the stories `zeroed-file` and `removed-note`.
 
 **The cost.** The format of retained writes goes from 5 to 6. The identity file takes 132 KiB once a guest has connected, and a gateway cannot start for the first time in a file system that is full.
 If it fills later, there is room for 255 more notes, and then new guests are turned away. An operator can no longer lift the bar on a process that the gateway can see; it must be restarted.

@@ -2,8 +2,8 @@
 //! that take many tries: by the guest, or by the gateway once the guest's frontend has let go.
 //!
 //! Invariant: a write that is half done stays staged and pins its layer until it is whole, or its
-//! client is told that it has failed. Meanwhile no other write touches its bytes, nor any read once
-//! its client has left. So finishing it undoes nothing, and changes nothing that anyone has seen.
+//! client is told that it has failed. Meanwhile no other request touches its bytes. So finishing it
+//! undoes nothing, and changes nothing that anyone has seen.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -109,13 +109,16 @@ impl UnfinishedWrites {
         }
     }
 
-    /// Returns whether another request for these bytes must wait for a write that is half done, and
-    /// hastens that. A read beside a write that its client is still making may find either.
-    pub fn await_in(&mut self, bytes: &Range<u64>, is_write: bool) -> bool {
+    /// Returns whether any of these bytes belong to a write that is half done, and hastens that. Even a
+    /// read must wait, and even if the pin is kept: its holder may have died unnoticed.
+    pub fn await_in(&mut self, bytes: &Range<u64>) -> bool {
         let before_end = self.0.range_mut(..bytes.end).rev().map(|(_, it)| it);
         let overlapping = before_end.take_while(|it| it.bytes.end > bytes.start);
-        let concerned = overlapping.filter(|it| it.may_have_begun && (is_write || it.is_orphan()));
-        concerned.map(|it| it.is_awaited = true).count() > 0
+        overlapping.filter(|it| it.may_have_begun).map(|it| it.is_awaited = true).count() > 0
+    }
+
+    pub fn await_orphans(&mut self) {
+        self.0.values_mut().for_each(|it| it.is_awaited |= it.may_have_begun && it.is_orphan());
     }
 
     pub fn is_awaited_in(&self, bytes: &Range<u64>) -> bool {

@@ -615,3 +615,19 @@ fn a_staged_write_that_is_damaged_under_a_running_gateway_is_not_sent() {
     assert!(!rig.groups[1].durable.contains_key(&FAR), "it wrote what nobody had");
     assert!(matches!(rig.state(), VolumeState::Failed(_)));
 }
+
+/// The gateway's own try is refused while the read waits for it. Or the guest has died with its pin, unnoticed.
+#[test]
+fn no_read_sees_the_gap_in_a_write_that_is_half_done() {
+    for has_pin in [false, true] {
+        let (mut rig, rest) = half_refused(across_groups(1), false);
+        let _rest = has_pin.then_some(rest);
+        (rig.groups[1].full, rig.groups[1].frozen) = (true, true);
+        rig.pass(1000);
+        let tag = rig.begin(read(FAR));
+        rig.groups[1].frozen = false;
+        rig.pass(100);
+        (0..2).for_each(|_| rig.save());
+        assert!(rig.answer(tag) == filled(1), "the block will change without a write");
+    }
+}

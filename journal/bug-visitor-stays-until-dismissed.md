@@ -24,4 +24,4 @@ such a guest be refused if its own host had lost power, and now does so too if t
 `moving::an_invitation_runs_out…` catches `invitation-never-runs-out`.
 
 **The cost.** Map format 9. A guest that goes back to the host that it has just left needs an invitation, as the guide has always said. A migration that
-takes more than a day needs a second one. An owner's restart starts the clocks again.
+takes more than a day needs a second one. What it left was [fixed later](bug-source-takes-an-unwritten-volume-back.md).

@@ -37,9 +37,11 @@ pub struct Visitor {
     pub gateway: GatewayId,
     /// The serial at which it was last invited, or else lost the volume.
     pub since: u64,
-    /// If not, it is only the volume's last owner. It may flush, and have the volume back until that has
-    /// been written elsewhere.
+    /// If not, it is only the volume's last owner. It may flush, and have the volume back until a guest has
+    /// had that elsewhere.
     pub is_invited: bool,
+    /// How many times its invitation has been [extended](Move::Extend).
+    pub extensions: u32,
     /// It has a guest that has yet to be given the volume.
     pub is_present: bool,
     /// Its last guest that the owner turned down.
@@ -104,6 +106,13 @@ pub enum Move {
     Dismiss {
         gateway: GatewayId,
         since: u64,
+    },
+    /// Charges an invitation for more time, in advance, so that the owner's successor knows how much
+    /// of it is left. It too holds for any serial.
+    Extend {
+        gateway: GatewayId,
+        since: u64,
+        extensions: u32,
     },
 }
 

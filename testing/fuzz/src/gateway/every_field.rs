@@ -219,6 +219,7 @@ fn of_what_managers_are_told() {
         Move::NewWriter(1),
         Move::RemoteClients(true),
         Move::Dismiss { gateway: to, since: 2 },
+        Move::Extend { gateway: to, since: 2, extensions: 1 },
     ] {
         of_a_report_with(step);
     }

@@ -105,3 +105,26 @@ fn a_migrations_source_can_be_invited_back() {
     it.make_move(db, Move::Take);
     assert_eq!(it.show("db").gateway.as_deref(), Some(HOSTILE));
 }
+
+/// The volume follows its guest when the source says that its own has gone.
+#[test]
+fn a_source_cannot_take_the_volume_back_from_a_guest_that_has_not_written() {
+    let mut it = Intruder::new();
+    let db = it.cluster.create("db", HOSTILE);
+    it.order(api::Request::Invite { name: "db".into(), gateway: Some(HONEST.into()) });
+    it.cluster.lane.connect(MIGRANT, db, Origin::Local(GuestId(2))).unwrap();
+    it.take(Step::Wait { millis: 1500 });
+    [Move::Vacant, Move::Yield].into_iter().for_each(|step| it.make_move(db, step));
+    let to = lane_of(HOSTILE).gateway;
+    for reason in [Reason::Arrival, Reason::Return, Reason::Stranger, Reason::Vacancy] {
+        for step in [Move::Ask(Handover { to, reason, asker: None }), Move::Take] {
+            it.make_move(db, step);
+        }
+        assert_eq!(it.show("db").gateway.as_deref(), Some(HONEST), "{reason:?}");
+        if reason == Reason::Return {
+            it.cluster.lane.disconnect(MIGRANT);
+        }
+    }
+    it.cluster.run_until(Timing::default().visit, |_| false);
+    assert!(it.show("db").visitors.is_empty(), "it is still a visitor");
+}

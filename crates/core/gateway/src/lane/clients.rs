@@ -432,10 +432,15 @@ impl Lane {
         } else {
             state
         };
+        let generation = *generation;
+        if state == ClientState::Resident(visits.terms.current)
+            && let Some(volume) = self.volumes.get_mut(&volume)
+        {
+            volume.usage.is_unused = false;
+        }
         if let Origin::Local(guest) = origin
             && is_new
         {
-            let generation = *generation;
             self.residents.amend(&mut self.cx, (volume, guest), |note| match state {
                 ClientState::Resident(term) => {
                     (note.generation, note.term) = (generation, Some(term))

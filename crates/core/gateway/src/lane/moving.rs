@@ -4,14 +4,14 @@
 //! and a handover costs its clients neither their connections nor a request.
 
 use holdfast_block::VolumeId;
-use holdfast_map::{Endpoint, GatewayId, Grant, Handover, Move, Reason, ShardId, Visitor};
+use holdfast_map::{Endpoint, GatewayId, Grant, Handover, Move, Reason, ShardId};
 use holdfast_wire::relay::{Body, Question, Relay};
 use holdfast_wire::{Message, Outgoing};
 
 use super::Lane;
 use super::clients::ClientState;
-use crate::context::Rare;
-use crate::migration::Visit;
+use crate::context::{Context, Rare};
+use crate::migration::{Usage, Visit};
 use crate::volume::Volume;
 use crate::{Error, Origin, Program, Resident};
 
@@ -27,9 +27,12 @@ impl Lane {
                 }
             }
             Body::Question(question) => {
-                let Some(Volume { grant, .. }) = self.volumes.get(&id.volume) else { return };
-                let may_ask = |it: &Visitor| it.is_invited || question == Question::Flush;
-                if grant.visits.visitor(peer.gateway).is_some_and(may_ask)
+                let Some(Volume { grant, stays, usage, .. }) = self.volumes.get(&id.volume) else {
+                    return;
+                };
+                let may_read = stays.may_read(peer.gateway, &self.cx.config.timing, *usage);
+                if grant.visits.visitor(peer.gateway).is_some()
+                    && (may_read || question == Question::Flush)
                     && grant.visits.handover.is_none()
                     && let Some((caller, request)) = self.proxied.begin((peer, via), id, question)
                 {
@@ -61,25 +64,41 @@ impl Lane {
         }
     }
 
+    /// The guests on this host that have the volume, or will be given it.
+    fn guests_of(&self, volume: &Volume) -> impl Iterator<Item = Resident> {
+        let (id, term) = (volume.spec().id, volume.grant.visits.terms.current);
+        // A guest that ends before it reconnects leaves a note until the next sweep, and a
+        // refusal is for good.
+        let is_there = move |guest| self.is_connected(id, guest) || self.cx.host.is_running(guest);
+        (self.residents.of(&self.cx, &volume.grant))
+            .filter(move |it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
+    }
+
+    fn has_guest(&self, volume: &Volume) -> bool {
+        let term = volume.grant.visits.terms.current;
+        self.guests_of(volume).next().is_some()
+            || volume.expects_remote_client()
+            || self.has_client(volume.spec().id, |it| it == ClientState::Resident(term))
+    }
+
+    /// Whether a guest may only have lost its connection. It could not have the volume back.
+    fn may_regain_guest(&self, volume: &Volume) -> bool {
+        let Context { host, now, config, .. } = &self.cx;
+        let term = Some(volume.grant.visits.terms.current);
+        let reconnects = |guest| host.program(guest).map_or(true, Program::reconnects);
+        volume.remote_seen_at.is_some_and(|at| *now - at < config.timing.visit)
+            || (self.residents.hung_up(volume.spec().id))
+                .any(|it| it.term == term && host.is_running(it.guest) && reconnects(it.guest))
+    }
+
     pub(super) fn owners_move(&self, volume: &Volume) -> Option<Move> {
         let (id, visits) = (volume.spec().id, &volume.grant.visits);
-        let term = visits.terms.current;
-        let written_at = (!volume.is_unwritten).then_some(volume.written_at);
-        let dismissal = volume.stays.dismissal(self.cx.now, &self.cx.config.timing, written_at);
+        let (now, timing) = (self.cx.now, &self.cx.config.timing);
+        let dismissal = volume.stays.dismissal(now, timing, volume.usage);
         if dismissal.is_some() && !visits.is_yielded {
             return dismissal;
         }
-        // A guest that ends before it reconnects leaves a note until the next sweep, and a
-        // refusal is for good.
-        let is_there = |guest| self.is_connected(id, guest) || self.cx.host.is_running(guest);
-        let mut guests = (self.residents.of(&self.cx, &volume.grant))
-            .filter(|it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
-            .peekable();
-        let mut has_guest = || {
-            guests.peek().is_some()
-                || volume.expects_remote_client()
-                || self.has_client(id, |it| it == ClientState::Resident(term))
-        };
+        let has_guest = || self.has_guest(volume);
         // Visitors' guests must learn of it, and so must the next owner's.
         let new_writer = (volume.newest_writer > visits.newest_writer)
             .then_some(Move::NewWriter(volume.newest_writer));
@@ -88,18 +107,20 @@ impl Lane {
                 return Some(step);
             }
             // The visitor must ask, since a host that has died still seems to be present.
-            let is_vacant = !visits.is_vacant && volume.had_guest;
-            let step = || new_writer.or((is_vacant && !has_guest()).then_some(Move::Vacant));
-            return visits.visitors.iter().any(|it| it.is_present).then(step).flatten();
+            let is_news = !visits.is_vacant && volume.had_guest;
+            let is_vacant = || is_news && !has_guest() && !self.may_regain_guest(volume);
+            let step = || new_writer.or(is_vacant().then_some(Move::Vacant));
+            let step = visits.visitors.iter().any(|it| it.is_present).then(step).flatten();
+            return step.or_else(|| volume.stays.extension(now, timing));
         };
         let is_invited = visits.visitor(handover.to).is_some_and(|it| it.is_invited);
         let is_wanted = match handover.reason {
-            _ if !is_invited && !volume.is_unwritten => true,
+            _ if !is_invited && !volume.usage.is_unused => true,
             Reason::Arrival => false,
-            Reason::Stranger => {
-                guests.any(|it| self.cx.host.program(it.guest).map_or(true, Program::is_qemu))
-            }
-            Reason::Return => !volume.is_unwritten,
+            Reason::Stranger => self
+                .guests_of(volume)
+                .any(|it| self.cx.host.program(it.guest).map_or(true, Program::is_qemu)),
+            Reason::Return => volume.usage.written_at.is_some(),
             Reason::Vacancy => has_guest() || (handover.asker.is_none() && !volume.had_guest),
         };
         if (is_wanted && !visits.is_yielded) || self.parked.of(id).any(|it| it.request.is_write()) {
@@ -179,11 +200,12 @@ impl Lane {
     /// Ends the visit, if there was one, to a volume that has just been attached here.
     pub(super) fn move_in(&mut self, id: VolumeId) {
         let Some(mut visit) = self.visits.remove(&id) else { return };
+        let is_unused = !self.has_guest(&self.volumes[&id]);
         let volume = self.volumes.get_mut(&id).expect("it has just been attached");
         let is_forced = volume.grant.visits.terms.previous.is_none();
         (volume.clients, volume.outer_fault) = (visit.clients, visit.outer_fault.take());
         // This process saw the generation begin, so no earlier one has written in it.
-        volume.is_unwritten = true;
+        volume.usage = Usage { is_unused, written_at: None };
         volume.had_guest = true;
         tracing::info!(volume = volume.spec().name, is_forced, "moved here");
         let terms = volume.grant.visits.terms;

@@ -11,5 +11,5 @@ mod visit;
 pub use parked::{Parked, Waiting};
 pub use proxied::ProxiedRequests;
 pub use residents::Residents;
-pub use stays::Stays;
+pub use stays::{Stays, Usage};
 pub use visit::Visit;

@@ -89,6 +89,10 @@ impl Residents {
         self.open(cx, grant).map(|note| note.resident)
     }
 
+    pub fn hung_up(&self, volume: VolumeId) -> impl Iterator<Item = Resident> {
+        self.notes(volume).map(|note| note.resident).filter(|it| it.has_hung_up)
+    }
+
     pub fn expected(&self, cx: &Context, grant: &Grant) -> impl Iterator<Item = Resident> {
         self.open(cx, grant).filter(|it| it.presence == Presence::Expected).map(|it| it.resident)
     }

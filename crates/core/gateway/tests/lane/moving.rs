@@ -27,6 +27,7 @@ pub fn ask_for_volume(rig: &mut Rig, reason: Reason) {
             gateway: THERE,
             since: 0,
             is_invited: true,
+            extensions: 0,
             is_present: false,
             refused: None,
         }];
@@ -44,6 +45,7 @@ pub fn hand_over(rig: &mut Rig, to: GatewayId) {
             gateway: from,
             since: 0,
             is_invited: true,
+            extensions: 0,
             is_present: false,
             refused: None,
         }];
@@ -132,12 +134,21 @@ fn a_visit_lapses_ten_minutes_after_its_last_guest() {
 #[test]
 fn an_invitation_runs_out_after_a_day_of_writes_whatever_the_visitor_says() {
     let mut rig = Rig::new();
-    let visitor =
-        Visitor { gateway: THERE, since: 7, is_invited: true, is_present: true, refused: None };
+    let visitor = Visitor {
+        gateway: THERE,
+        since: 7,
+        is_invited: true,
+        extensions: 0,
+        is_present: true,
+        refused: None,
+    };
     change_visits(&mut rig, |grant| grant.visits.visitors = vec![visitor]);
     let write_after = |rig: &mut Rig, hours: u64| {
         rig.now = rig.now + std::time::Duration::from_secs(hours * 3600);
         rig.pass(5000);
+        if let Some(Move::Extend { extensions, .. }) = step(rig) {
+            change_visits(rig, |grant| grant.visits.visitors[0].extensions = extensions);
+        }
         assert_eq!(step(rig), None, "its guest may be the one that is running");
         let tag = rig.begin(write(0, 1));
         rig.save();
@@ -151,6 +162,84 @@ fn an_invitation_runs_out_after_a_day_of_writes_whatever_the_visitor_says() {
     assert_eq!(write_after(&mut rig, 2), Some(Move::Dismiss { gateway: THERE, since: 7 }));
     change_visits(&mut rig, |grant| grant.visits.visitors[0].since = 9);
     assert_eq!(write_after(&mut rig, 23), None);
+}
+
+fn is_read_for_visitor(rig: &mut Rig) -> bool {
+    let id = QuestionId { volume: VOLUME, start: 1, number: rig.now.0, joined: None };
+    relay_from(rig, THERE, id, Body::Question(Question::Read { offset: 0, length: 512 }));
+    rig.relayed.pop().is_some()
+}
+
+/// The rig plays the managers only so far as to extend the invitation.
+#[test]
+fn a_visitor_reads_no_write_after_its_day_however_often_the_owner_restarts() {
+    for restarts_every in [1, 20, 1000] {
+        let mut rig = Rig::new();
+        ask_for_volume(&mut rig, Reason::Arrival);
+        change_visits(&mut rig, |grant| {
+            (grant.visits.handover, grant.visits.visitors[0].is_present) = (None, true);
+        });
+        let lasted = (1..400).find(|round| {
+            rig.now = rig.now + std::time::Duration::from_secs(240);
+            if round % restarts_every == 0 {
+                rig.restart();
+            }
+            rig.pass(100);
+            if let Some(Move::Extend { extensions, .. }) = step(&rig) {
+                change_visits(&mut rig, |grant| grant.visits.visitors[0].extensions = extensions);
+            }
+            let tag = rig.begin(write(0, 1));
+            rig.save();
+            assert_eq!(rig.answer(tag), DONE);
+            !is_read_for_visitor(&mut rig)
+        });
+        let minutes = 4 * lasted.expect("it reads on");
+        let restarts = minutes / 4 / restarts_every;
+        assert!(minutes <= 24 * 60 && minutes + 15 * restarts >= 24 * 60, "{minutes} minutes");
+        assert!(matches!(step(&rig), Some(Move::Dismiss { .. })));
+    }
+}
+
+#[test]
+fn the_last_owner_has_the_volume_back_only_if_no_guest_has_had_it() {
+    for (was_there, comes_later) in [(false, false), (true, false), (false, true)] {
+        let mut rig = destination();
+        if !was_there {
+            rig.lane.disconnect(CLIENT);
+        }
+        hand_over(&mut rig, HERE);
+        if comes_later {
+            rig.connect();
+        }
+        rig.lane.disconnect(CLIENT);
+        rig.save();
+        ask_for_volume(&mut rig, Reason::Return);
+        change_visits(&mut rig, |grant| grant.visits.visitors[0].is_invited = false);
+        let expected = if was_there || comes_later { Move::Keep } else { Move::Yield };
+        assert_eq!(step(&rig), Some(expected));
+    }
+}
+
+/// A destination is waiting, and would keep the volume from it.
+#[test]
+fn a_source_that_has_only_lost_its_connection_keeps_the_volume() {
+    for origin in [Origin::Local(GuestId(78)), Origin::Remote] {
+        let mut rig = Rig::new();
+        rig.lane.disconnect(CLIENT);
+        rig.host.end_guest(GUEST);
+        rig.lane.connect(CLIENT, VOLUME, origin).unwrap();
+        ask_for_volume(&mut rig, Reason::Arrival);
+        change_visits(&mut rig, |grant| {
+            (grant.visits.handover, grant.visits.visitors[0].is_present) = (None, true);
+            grant.visits.visitors[0].extensions = 9;
+        });
+        rig.lane.disconnect(CLIENT);
+        rig.pass(590_000);
+        assert_eq!(step(&rig), None);
+        rig.host.end_guest(GuestId(78));
+        rig.pass(20_000);
+        assert_eq!(step(&rig), Some(Move::Vacant));
+    }
 }
 
 /// The owner would not answer its reads, and a guest must not wait for ever.

@@ -1,7 +1,7 @@
 //! Visitors and handovers. docs/design/migration.md explains them.
 //!
-//! Invariant: a move applies only to the state that its gateway saw, or a dismissal to the visit, and a visitor gets the volume
-//! only by taking it after the owner has yielded.
+//! Invariant: a move applies only to the state that its gateway saw, or one that times a visit to that visit, and a
+//! visitor gets the volume only by taking it after the owner has yielded.
 
 use holdfast_block::VolumeId;
 use holdfast_map::{GatewayId, Handover, Move, Reason, Terms, Visitor, Visits};
@@ -20,7 +20,9 @@ pub type Proposal = (GatewayId, u64, Move);
 /// For an attachment that begins or ends in `generation` by an operator's word.
 pub fn afresh(old: &Visits, generation: u64) -> Visits {
     let terms = Terms { first: generation, current: generation, previous: None };
-    Visits { serial: old.serial + 1, undated: old.undated, terms, ..Visits::default() }
+    // A visitor's guests go on if the volume is forced onto it, but not one that has been overtaken.
+    let Visits { serial, undated, newest_writer, .. } = *old;
+    Visits { serial: serial + 1, undated, newest_writer, terms, ..Visits::default() }
 }
 
 /// A detach that is not forced must not take the volume from a migrating guest.
@@ -43,7 +45,6 @@ pub fn ended(old: &Visits) -> Visits {
         false => Visits {
             terms: old.terms,
             has_remote_clients: old.has_remote_clients,
-            newest_writer: old.newest_writer,
             ..afresh(old, 0)
         },
     }
@@ -79,7 +80,7 @@ pub fn invite<'a>(
     if *is_owner_invited {
         return Ok(Step::Edit(layers::save(map, volume)));
     } else if let Some(known) = visitors.iter_mut().find(|it| it.gateway == gateway) {
-        (known.since, known.is_invited, known.refused) = (*serial, true, None);
+        *known = Visitor { is_present: known.is_present, ..newcomer(gateway, *serial, true) };
         return Ok(Step::Edit(layers::save(map, volume)));
     }
     checks::check_room_at(map, gateway)?;
@@ -107,7 +108,7 @@ pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>
 }
 
 fn newcomer(gateway: GatewayId, since: u64, is_invited: bool) -> Visitor {
-    Visitor { gateway, since, is_invited, is_present: false, refused: None }
+    Visitor { gateway, since, is_invited, extensions: 0, is_present: false, refused: None }
 }
 
 pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
@@ -117,12 +118,13 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
 /// `None` if the move is out of date, or not this gateway's to make.
 pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<VolumeRecord> {
     let Attachment { gateway: owner, releasing } = volume.attachment?;
-    if serial != volume.visits.serial && !matches!(step, Move::Dismiss { .. }) {
+    let times_a_visit = matches!(step, Move::Dismiss { .. } | Move::Extend { .. });
+    if serial != volume.visits.serial && !times_a_visit {
         return None;
     }
-    let mut volume = volume.clone();
+    let (mut volume, date) = (volume.clone(), volume.visits.date());
     let only_tidies_up =
-        matches!(step, Move::Absent | Move::Leave | Move::Dismiss { .. } | Move::RemoteClients(_));
+        times_a_visit || matches!(step, Move::Absent | Move::Leave | Move::RemoteClients(_));
     volume.visits.undated += u64::from(only_tidies_up);
     let Visits { serial, visitors, is_vacant, handover, is_yielded, has_remote_clients, .. } =
         &mut volume.visits;
@@ -139,9 +141,14 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
             visitors.remove(place(gateway).filter(|&it| visitors[it].since == since)?);
             *handover = pending.filter(|it| it.to != gateway);
         }
+        (Move::Extend { gateway, since, extensions }, None) if by == owner => {
+            let is_due = |it: &Visitor| it.since == since && it.extensions < extensions;
+            let place = place(gateway).filter(|&it| is_due(&visitors[it]))?;
+            visitors[place].extensions = extensions;
+        }
         (Move::Vacant, None) if by == owner => *is_vacant = true,
         (Move::RemoteClients(any), None) if by == owner => *has_remote_clients = any,
-        (Move::NewWriter(joined), _) if by == owner && joined < *serial => {
+        (Move::NewWriter(joined), _) if by == owner && joined <= date => {
             volume.visits.newest_writer = volume.visits.newest_writer.max(joined);
         }
         (Move::Keep, None) if by == owner && releasing => {

@@ -79,6 +79,42 @@ fn news_of_a_writer_voids_a_request_and_outlasts_the_visit() {
     assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, joined);
 }
 
+/// The visitor's guests go on, so one that has been overtaken must still be known.
+#[test]
+fn news_of_a_writer_outlasts_a_forced_attach() {
+    let mut world = visited();
+    let joined = serial(&mut world);
+    make_now(&mut world, "a", Move::NewWriter(joined));
+    world.volume(0, attach("b", true));
+    assert_eq!(grants(&mut world, "b")[0].visits.newest_writer, joined);
+}
+
+#[test]
+fn an_owner_cannot_overtake_guests_that_have_yet_to_start() {
+    let mut world = visited();
+    for any in [true, false, true, false] {
+        make_now(&mut world, "a", Move::RemoteClients(any));
+    }
+    let beyond_the_date = serial(&mut world);
+    make_now(&mut world, "a", Move::NewWriter(beyond_the_date));
+    let visits = &grants(&mut world, "a")[0].visits;
+    assert!(visits.newest_writer <= visits.date());
+}
+
+#[test]
+fn only_the_owner_charges_an_invitation_and_only_a_new_one_is_free() {
+    let mut world = visited();
+    let visitor = |world: &mut World| grants(world, "a")[0].visits.visitors[0];
+    let (gateway, since) = (GatewayId::named("b"), visitor(&mut world).since);
+    for (by, extensions) in [("a", 5), ("a", 2), ("b", 0), ("b", 9)] {
+        make(&mut world, by, 0, Move::Extend { gateway, since, extensions });
+        assert_eq!(visitor(&mut world).extensions, 5);
+    }
+    world.volume(0, invite("b"));
+    make_now(&mut world, "a", Move::Extend { gateway, since, extensions: 6 });
+    assert_eq!(visitor(&mut world).extensions, 0);
+}
+
 #[test]
 fn an_invitation_or_a_new_guest_moves_the_date_on_and_tidying_up_does_not() {
     let mut world = visited();

@@ -15,7 +15,7 @@ use crate::support::{MIB, connect, expect_at, json, loaded, noise, open, refused
 const SIZE: usize = 4 * MIB;
 
 /// Leaves it stopped, with nothing to show that it ever ran.
-fn destroy_etcd(cluster: &mut Cluster) -> Result<Vec<String>> {
+pub fn destroy_etcd(cluster: &mut Cluster) -> Result<Vec<String>> {
     let members = cluster.having(Role::Etcd)?;
     cluster.kill(&members)?;
     fs::remove_dir_all(cluster.dir().join("etcd"))?;
@@ -35,7 +35,7 @@ fn await_refusal_of_the_map(cluster: &Cluster) -> Result<()> {
 }
 
 /// Returns what it says that it found.
-fn rebuild(cluster: &Cluster) -> Result<String> {
+pub fn rebuild(cluster: &Cluster) -> Result<String> {
     await_refusal_of_the_map(cluster)?;
     cluster.run("map rebuild --yes")
 }

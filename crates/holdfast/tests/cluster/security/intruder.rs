@@ -46,9 +46,28 @@ impl Intruder {
         Self::with(file, hypervisor, Endpoint::Lane(lane_of(hypervisor)))
     }
 
+    pub fn lane(file: &ClusterFile, hypervisor: &str, index: u16) -> Result<Self> {
+        Self::with(file, hypervisor, Endpoint::Lane(LaneId { index, ..lane_of(hypervisor) }))
+    }
+
     fn with(file: &ClusterFile, hypervisor: &str, endpoint: Endpoint) -> Result<Self> {
         let keyring = file.keyring(Role::Hypervisor, hypervisor)?;
         Ok(Self { reactor: Reactor::new(endpoint, file, &keyring, None)?, pings: 0 })
+    }
+
+    /// It collects no answer.
+    pub fn send(&mut self, (to, address): Place, messages: impl IntoIterator<Item = Message>) {
+        for message in messages {
+            self.reactor.send(Outgoing { to, address, message });
+        }
+        self.reactor.flush();
+    }
+
+    /// Discards whatever comes next, or returns after `patience`.
+    pub fn listen(&mut self, patience: Duration) -> Result<()> {
+        let deadline = now() + patience;
+        while self.reactor.receive().is_none() && self.reactor.wait(Some(deadline))? < deadline {}
+        Ok(())
     }
 
     /// Sends the messages and a ping. Gives all that came before the pong, or `None` if the
@@ -59,10 +78,7 @@ impl Intruder {
         messages: impl IntoIterator<Item = Message>,
     ) -> Result<Option<Vec<Message>>> {
         self.pings += 1;
-        for message in messages.into_iter().chain([Message::Ping { sent: self.pings }]) {
-            self.reactor.send(Outgoing { to, address, message });
-        }
-        self.reactor.flush();
+        self.send((to, address), messages.into_iter().chain([Message::Ping { sent: self.pings }]));
         let (deadline, mut heard) = (now() + PATIENCE, Vec::new());
         let mut again_at = now() + Duration::from_secs(1);
         loop {

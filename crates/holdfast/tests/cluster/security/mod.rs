@@ -1,5 +1,6 @@
 //! Strangers, wrong roles, stolen credentials and hostile tenants are refused, and logged.
 
+mod attacks;
 mod credentials;
 mod hostile;
 pub mod intruder;

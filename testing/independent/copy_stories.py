@@ -21,10 +21,12 @@ from faults import (
     cut_rack_by_rack,
     damage,
     destroy,
+    erase_etcd,
     extra_volume,
     fill,
     frozen,
     holders,
+    insist_on_rebuild,
     lose_and_rebuild_map,
     obey_until_served,
     replace_with_blank_drives,
@@ -616,7 +618,7 @@ def shared_device(w):
 
 
 @story_alone(light_load=True, rebuild_grace="2s")
-def let_go_while_dark(w, is_noticed=True):
+def let_go_while_dark(w, is_noticed=True, meanwhile=lambda dark: None):
     """A dark drive's copies are rebuilt. A block then rots on all three of its drives, and the dark one returns."""
     cluster = w.cluster
     cluster.must("balancer", "pause")
@@ -631,6 +633,7 @@ def let_go_while_dark(w, is_noticed=True):
             if is_noticed:
                 w.complete(guest.volume, [request("read", 0, BLOCK)])
                 w.dwell(5)
+            meanwhile(dark)
             cluster.start()
             time.sleep(15)
             cluster.wait_healthy()
@@ -641,6 +644,22 @@ def let_go_while_dark(w, is_noticed=True):
 def let_go_before_the_rot_is_seen(w):
     """The same, but nobody reads the block until that drive has been back for a while."""
     let_go_while_dark(w, is_noticed=False)
+
+
+@story_alone(**let_go_while_dark.options)
+def let_go_across_a_cut(w):
+    """The rot is known, but the site loses power, and perhaps its map, before the dark drive returns with the rest."""
+
+    def cut(dark):
+        wait_until(lambda: w.cluster.status()["lost_blocks"], "status to name a lost block")
+        time.sleep(3)
+        w.cut_site(sparing=["gateway1"])
+        if w.chance():
+            erase_etcd(w)
+            start_all_but(w, *[dark] * w.chance())
+            insist_on_rebuild(w)
+
+    let_go_while_dark(w, meanwhile=cut)
 
 
 @story_alone(light_load=True)

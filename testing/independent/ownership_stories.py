@@ -399,8 +399,13 @@ def lost_memory(w, harm_its_file=None):
     old.boot.deposed = time.monotonic()
     files = folder.rglob("*.retained")
     harm_its_file(max(files, key=os.path.getsize)) if harm_its_file else cluster.erase(folder)
+    outlive_a_loss(w, old, may_fail=bool(harm_its_file))
+
+
+def outlive_a_loss(w, old, may_fail=True):
+    cluster, host = w.cluster, old.host
     cluster.start()
-    if harm_its_file and comes_true(lambda: cluster.json("volume", "show", old.volume)["failure"], 15):
+    if may_fail and comes_true(lambda: cluster.json("volume", "show", old.volume)["failure"], 15):
         w.spawn(old.submit, [request("flush")]).join(3)
         cluster.insist("volume", "detach", old.volume, "--force")  # As the failure advises.
     offer(w, host, old.volume)
@@ -537,3 +542,24 @@ def late_command(w):
             return w.complain("ownership", f"a late repeat of a forced detach took {machine.volume} again")
         run(w, machine, spread("write", DENSE.size), [request("flush")])
     finish(w, machine)
+
+
+@story_alone(light_load=True, sync_method="barrier")
+def zeroed_while_running(w):
+    """Pages of the shared memory turn to zeros beneath a gateway, which takes more writes and is then killed."""
+    cluster, host = w.cluster, w.other_hosts[0]
+    for share in (1, 0.5, 0.1):
+        old = new_machine(w, host)
+        with saving_nothing(w):
+            run(w, old, spread("write", DENSE.size))
+            old.boot.deposed = time.monotonic()
+            for path in retain_dir(w, host.gateway).rglob(w.random.choice(["*.retained", "*.retained", "*.*"])):
+                with open(path, "r+b", buffering=0) as file:
+                    for offset in range(0, path.stat().st_size - BLOCK + 1, BLOCK):
+                        if w.chance(share):
+                            os.pwrite(file.fileno(), bytes(BLOCK), offset)
+            run(w, old, spread("write", 4 * MIB, within=0))
+            w.cut("--servers")
+        cluster.kill(host.gateway)
+        outlive_a_loss(w, old)
+        cluster.wait_healthy()

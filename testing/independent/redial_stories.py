@@ -1,14 +1,17 @@
 """Stories in which a client has no connection just when its disk is taken, changed or deleted."""
 
+import socket
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import snapshots
 from cluster import GONE, QUICKLY, tls_context
 from faults import by_hand, retain_dir, shuffled, story, story_alone
 from guest import Machine
+from nbd_client import Connection
 from ownership_stories import boot, boot_after, finish, new_machine, run, try_everything
 from queues import TcpQueue
+from record import BLOCK
 from workload import DENSE, cover, request, spread
 
 
@@ -164,6 +167,50 @@ def bare_name_over_tcp(w):
                 if is_served(queue):
                     w.complain("ownership", f"a TCP client of {queue.export} went on with the next of that name")
     cluster.insist("volume", "delete", "named", "--with-snapshots", "--force", done=GONE)
+
+
+@story_alone(light_load=True, unshare=True)
+def bare_name_without_tls(w):
+    """The same under `--nbd-plain`, with a gateway that is killed, or loses its memory, while the name changes hands."""
+    cluster, host, address = w.cluster, w.other_hosts[0], ("127.0.0.1", 10810)
+    options = "--config", cluster.layout[host.gateway]["config"], "--nbd-listen", "%s:%d" % address, "--nbd-plain"
+    cluster.must("local", "stop", host.gateway)
+
+    def make(volume):
+        w.new_volume(volume, DENSE.size, host)
+        cluster.insist("snapshot", "create", f"{volume}@s")
+        cluster.insist("volume", "uri", f"{volume}@s", "--gateway", host.gateway)
+
+    def is_served(name):
+        with suppress(OSError), Connection(socket.create_connection(address, 5), name) as client:
+            client.send(0, "read", 0, BLOCK)
+            return not client.receive({0: BLOCK})[1]
+
+    def harm_memory(trouble):
+        for file in list(retain_dir(w, host.gateway).rglob("*.*")) if trouble == "zeros" else []:
+            file.write_bytes(bytes(file.stat().st_size))
+        if trouble == "reboot":
+            cluster.erase(retain_dir(w, host.gateway))
+
+    for trouble in ("none", "kill", *shuffled(w, ["zeros", "reboot"])):
+        with ExitStack() as gateway:
+            gateway.enter_context(by_hand(w, "gateway", *options))
+            time.sleep(4)
+            make(volume := w.new_name("v"))
+            served = [name for name in (volume, f"{volume}@s") if is_served(name)]
+            w.reached["bare names that were served"] += len(served)
+            if trouble != "none":
+                gateway.close()
+            cluster.insist("volume", "detach", f"{volume}@s", "--force")
+            cluster.insist("volume", "delete", volume, "--with-snapshots", "--force", done=GONE)
+            if trouble != "none":
+                harm_memory(trouble)
+                gateway.enter_context(by_hand(w, "gateway", *options))
+                time.sleep(4)
+            make(volume)
+            if again := [name for name in served if is_served(name)]:
+                w.complain("ownership", f"a TCP client of {again} went on with the next of that name ({trouble})")
+            cluster.insist("volume", "delete", volume, "--with-snapshots", "--force", done=GONE)
 
 
 @contextmanager

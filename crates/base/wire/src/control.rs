@@ -292,7 +292,7 @@ pub struct CopyReport {
     pub state: CopyState,
     /// The version of the last operation that it has applied.
     pub head: Version,
-    /// Roughly how much it holds, for the balancer.
+    /// Roughly how much of a drive's capacity it takes, its index included.
     pub blocks: u64,
     /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
     /// group's first member.

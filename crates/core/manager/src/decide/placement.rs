@@ -58,7 +58,7 @@ impl<'a> Placer<'a> {
             let Some(bay) = view.bay(drive) else { continue };
             let (duty, capacity) = (view.map.duty(drive), record.capacity_blocks.max(1));
             if view.is_up(drive) && duty != Duty::Removed && eligible(drive) {
-                let room = room_for_copies(bay) - placer.still_to_arrive(view, drive, bay);
+                let room = room_for_copies(view, &placer.sizes, drive, bay);
                 placer.rooms.insert(drive, room);
                 let is_last_resort = duty != Duty::InService || room < 0.0;
                 let dropped = capacity.ilog2().saturating_sub(SIZE_DIGITS - 1);
@@ -72,15 +72,6 @@ impl<'a> Placer<'a> {
             }
         }
         placer
-    }
-
-    fn still_to_arrive(&self, view: View, drive: DriveId, bay: &DriveReport) -> f64 {
-        let irregular = view.map.groups_on(drive).filter(|&id| !view.map.summary(id).is_regular);
-        let lacking = |id: GroupId| {
-            let copy = bay.copies.binary_search_by_key(&id, |copy| copy.group);
-            (self.size(id) - copy.map_or(0.0, |at| bay.copies[at].blocks as f64)).max(0.0)
-        };
-        irregular.filter(|id| !view.map.groups[id].counts(drive)).map(lacking).sum()
     }
 
     /// In blocks.
@@ -169,11 +160,31 @@ impl<'a> Placer<'a> {
     }
 }
 
-/// The blocks that rebuilds and moves may add to a drive. Negative if it may not even be given an
-/// empty copy.
-pub fn room_for_copies(bay: &DriveReport) -> f64 {
+/// The blocks that rebuilds and moves may add to a drive, beyond those that are on their way. Negative
+/// if it may not even be given an empty copy.
+pub fn room_for_copies(view: View, sizes: &[f64], drive: DriveId, bay: &DriveReport) -> f64 {
     if bay.full || bay.headroom != Headroom::Enough {
         return -1.0;
     }
-    bay.capacity_blocks as f64 * FULLEST - bay.used_blocks as f64
+    // Only the copies' sizes include the index, which sparse data makes large.
+    let taken = bay.used_blocks.max(bay.copies.iter().map(|copy| copy.blocks).sum());
+    let to_come = view.map.groups_on(drive).map(|id| still_to_arrive(view, sizes, id, drive, bay));
+    bay.capacity_blocks as f64 * FULLEST - taken as f64 - to_come.sum::<f64>()
+}
+
+/// A copy is whole in a report only if it knew by then that it was counted. The map may be newer.
+fn still_to_arrive(
+    view: View,
+    sizes: &[f64],
+    id: GroupId,
+    drive: DriveId,
+    bay: &DriveReport,
+) -> f64 {
+    let copy = bay.copies.binary_search_by_key(&id, |copy| copy.group).map(|at| &bay.copies[at]);
+    let (config, blocks) = copy.map_or((0, 0), |copy| (copy.route.0, copy.blocks));
+    let summary = view.map.summary(id);
+    let is_whole = (summary.is_regular && summary.freshness.0 == config)
+        || (view.map.groups[&id].member(drive))
+            .is_none_or(|it| it.counted_since.is_some_and(|since| since <= config));
+    if is_whole { 0.0 } else { (sizes[id.0 as usize] - blocks as f64).max(0.0) }
 }

@@ -125,16 +125,26 @@ impl Manager {
     fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         let (mut batch, mut shared) = (Vec::new(), rebuild::Batch::new(view));
+        let mut grown = Vec::new();
         if now >= self.upkeep.review_at {
             for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
-                let group = self.map.groups.get(&id);
-                let next = group.and_then(|g| rebuild::review(view, &self.config, g, &mut shared));
-                batch.extend(next.map(|next| self.map.put(Record::Group(view.succeed(next)))));
+                let Some(group) = self.map.groups.get(&id) else { continue };
+                match rebuild::review(view, &self.config, group, &mut shared) {
+                    Some(next) if takes_room(group, &next) => grown.push(view.succeed(next)),
+                    Some(next) => batch.push(self.map.put(Record::Group(view.succeed(next)))),
+                    None => {}
+                }
+                if grown.len() == balance::MOST_AT_ONCE {
+                    break;
+                }
             }
             if self.upkeep.to_review.is_empty() {
                 self.upkeep.review_at = now + REVIEW_PERIOD;
             }
         }
+        // A change to any one of them fails the whole swap, so they do not wait for another report.
+        self.upkeep.to_review.extend(grown.iter().map(|group| group.id));
+        batch.extend((!grown.is_empty()).then(|| give_out_room(&self.map, grown)));
         batch
     }
 
@@ -232,11 +242,19 @@ fn awaits_a_drive(view: View) -> bool {
     view.starting_bays().next().is_some() || view.map.drives.keys().any(is_awaited)
 }
 
-/// All in one swap with a counter. Managers hear different sizes and so plan different moves, and
-/// only one of their plans may take effect.
-fn begin_moves(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
+fn takes_room(old: &GroupRecord, new: &GroupRecord) -> bool {
+    new.members.iter().any(|member| old.member(member.drive).is_none())
+}
+
+/// All in one swap with a counter. Managers hear different reports and so plan different rebuilds and
+/// moves, each for the same room. Only one of their plans may take effect.
+fn give_out_room(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
     let round = map.put(Record::BalanceRound(map.balance_round + 1));
-    groups.into_iter().fold(round, |edit, group| {
+    groups.into_iter().fold(round, |edit, group| edit.and(map.put(Record::Group(group))))
+}
+
+fn begin_moves(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
+    for group in &groups {
         match group.moving {
             Some(it) => {
                 tracing::info!(group = %group.id, from = %it.from, to = %it.to, "moving a copy")
@@ -248,6 +266,6 @@ fn begin_moves(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
                 tracing::info!(group = %group.id, to = %group.members[0].drive, "moving a lead")
             }
         }
-        edit.and(map.put(Record::Group(group)))
-    })
+    }
+    give_out_room(map, groups)
 }

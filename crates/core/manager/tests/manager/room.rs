@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use holdfast_block::DriveId;
 use holdfast_manager::api::{Place, PlaceKind, Request};
 use holdfast_map::Endpoint;
@@ -171,30 +173,34 @@ fn a_replacement_drive_that_fills_up_gives_way_if_there_is_room_elsewhere() {
     }
 }
 
-/// Sparse data takes more room than its blocks suggest, so each drive fills up once it has a new copy.
+/// A drive's data alone would leave room for every copy, but their indexes take a third as much again.
 #[test]
-#[should_panic(expected = "a copy is begun again where it did not fit")]
-fn known_bug_a_sparse_copy_is_begun_and_given_up_for_ever() {
-    let mut world = filled(4, 10);
-    let first = |world: &World| world.groups().remove(0);
-    let old: Vec<_> = first(&world).counted().collect();
-    world.script.slow_catch_up = true;
-    world.servers.iter_mut().find(|it| it.working().any(|drive| drive == old[2])).unwrap().up =
-        false;
-    world.run(GRACE_S + 5);
-    let mut tried = Vec::new();
+fn a_sparse_copy_is_begun_only_where_it_fits() {
+    let mut world = filled(4, 80);
+    (world.script.index_percent, world.script.slow_catch_up) = (25, true);
+    world.run(2);
+    world.servers[3].up = false;
+    world.run(GRACE_S - 5);
+    let members = |world: &World| -> BTreeSet<_> {
+        let groups = world.groups().into_iter();
+        groups
+            .flat_map(|group| group.members.into_iter().map(move |it| (group.id, it.drive)))
+            .collect()
+    };
+    let old = members(&world);
+    let mut before = old.clone();
     for _ in 0..40 {
-        let new = first(&world).members.iter().map(|it| it.drive).find(|it| !old.contains(it));
-        for bay in world.servers.iter_mut().flat_map(|server| &mut server.bays) {
-            bay.headroom =
-                if new == Some(bay.drive) { Headroom::Critical } else { Headroom::Enough };
-        }
-        if let Some(new) = new.filter(|new| tried.last() != Some(new)) {
-            assert!(!tried.contains(&new), "a copy is begun again where it did not fit");
-            tried.push(new);
-        }
         world.run(3);
+        let now = members(&world);
+        assert!(now.is_superset(&before), "a copy was begun where it did not fit, and given up");
+        for bay in world.servers.iter_mut().flat_map(|server| &mut server.bays) {
+            let copies = now.iter().filter(|(_, drive)| *drive == bay.drive);
+            let taken: u64 = copies.map(|&(group, _)| world.script.size(group)).sum();
+            bay.headroom = if taken > bay.blocks { Headroom::Critical } else { Headroom::Enough };
+        }
+        before = now;
     }
+    assert!(before.len() > old.len(), "those that fit are rebuilt");
 }
 
 /// A rack is lost. As its grace ends, two servers of another report at once, each to one of `managers`.
@@ -222,20 +228,17 @@ fn fullest_after_reports_to(managers: [usize; 2]) -> u64 {
     fullest_percent(&mut world)
 }
 
-/// Each rebuild is guarded only by its own group's record, so both managers' batches take effect.
 #[test]
-#[should_panic(expected = "rebuilds are given the same room")]
-fn known_bug_two_managers_give_the_same_room_to_different_rebuilds() {
+fn two_managers_do_not_give_the_same_room_to_different_rebuilds() {
     assert!(fullest_after_reports_to([0, 0]) <= 90);
     let fullest = fullest_after_reports_to([0, 1]);
     assert!(fullest <= 90, "rebuilds are given the same room: a drive is {fullest}% full");
 }
 
-/// The manager misses two seconds of one server's reports as the rebuilds begin. A copy that is counted no
-/// longer reserves room, although its drive's last report does not show it yet.
+/// The manager misses two seconds of one server's reports as the rebuilds begin. So a copy is counted
+/// although its drive's last report does not show it yet.
 #[test]
-#[should_panic(expected = "a finished copy's room is given out again")]
-fn known_bug_a_copy_that_is_made_between_two_reports_takes_no_room() {
+fn a_copy_that_is_made_between_two_reports_keeps_its_room() {
     let [unfinished, finished] = [true, false].map(|slow_catch_up| {
         let mut world = filled(4, 75);
         world.managers.truncate(1);

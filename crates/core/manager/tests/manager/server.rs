@@ -69,6 +69,8 @@ pub struct Script {
     pub merges_wait: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
+    /// How much of that is not data, but the larger index that sparse data needs.
+    pub index_percent: u64,
 }
 
 impl Script {
@@ -251,7 +253,9 @@ impl Server {
             drive: Some(bay.drive),
             state: bay.known_starts.map_or(DriveState::Starting, |_| bay.state.clone()),
             capacity_blocks: bay.blocks,
-            used_blocks: routes_of(bay).map(|route| size(route, bay)).sum(),
+            used_blocks: routes_of(bay).map(|route| size(route, bay)).sum::<u64>()
+                * (100 - script.index_percent)
+                / 100,
             full: bay.full,
             headroom: bay.headroom,
             hiding_trims: script.hiding_trims.clone(),

@@ -27,8 +27,10 @@ pub struct Volumes {
     graveyard: BTreeSet<Prefix>,
     /// Saved rows that have none.
     empty: BTreeSet<Prefix>,
-    /// The data blocks of each group's saved rows that are not deleted.
-    group_blocks: BTreeMap<GroupId, u64>,
+    /// The sum of each group's saved rows that are not deleted.
+    group_usage: BTreeMap<GroupId, Usage>,
+    /// Of all saved rows.
+    pub entries: u64,
 }
 
 impl Volumes {
@@ -44,7 +46,8 @@ impl Volumes {
             saved,
             graveyard: BTreeSet::new(),
             empty: BTreeSet::new(),
-            group_blocks: BTreeMap::new(),
+            group_usage: BTreeMap::new(),
+            entries: 0,
         };
         for row in rows {
             let (name, usage) = ((row.group(), row.volume()), row.usage());
@@ -81,8 +84,8 @@ impl Volumes {
         self.live.keys().map(|(group, _)| *group)
     }
 
-    pub fn blocks_of(&self, group: GroupId) -> u64 {
-        self.group_blocks.get(&group).copied().unwrap_or(0)
+    pub fn usage_of(&self, group: GroupId) -> Usage {
+        self.group_usage.get(&group).copied().unwrap_or_default()
     }
 
     pub fn prefix_or_new(&mut self, group: GroupId, volume: VolumeId) -> Prefix {
@@ -173,19 +176,25 @@ impl Volumes {
             (_, true) => _ = self.graveyard.insert(row.key()),
             _ => {}
         }
-        if !row.is_deleted() && row.usage().data_blocks > 0 {
-            *self.group_blocks.entry(row.group()).or_default() += row.usage().data_blocks;
+        self.entries = self.entries.saturating_add(row.usage().entries);
+        if !row.is_deleted() {
+            self.set_usage(row.group(), self.usage_of(row.group()).plus(row.usage()));
         }
     }
 
     fn leave(&mut self, row: &VolumeRow) {
         self.empty.remove(&row.key());
         self.graveyard.remove(&row.key());
+        self.entries = self.entries.saturating_sub(row.usage().entries);
         if !row.is_deleted() {
-            match self.blocks_of(row.group()) - row.usage().data_blocks {
-                0 => self.group_blocks.remove(&row.group()),
-                left => self.group_blocks.insert(row.group(), left),
-            };
+            self.set_usage(row.group(), self.usage_of(row.group()).minus(row.usage()));
         }
+    }
+
+    fn set_usage(&mut self, group: GroupId, usage: Usage) {
+        match usage == Usage::default() {
+            true => self.group_usage.remove(&group),
+            false => self.group_usage.insert(group, usage),
+        };
     }
 }

@@ -5,7 +5,8 @@
 //! a change takes room away.
 
 use super::State;
-use crate::disk::entry::MAX_GROWTH_BYTES;
+use crate::disk::entry::{MAX_GROWTH_BYTES, MIN_DATA_BYTES};
+use crate::disk::rows::Usage;
 
 /// Room is counted in these parts of a block, since an entry takes a fraction of one.
 const PARTS: i64 = 1 << 16;
@@ -85,6 +86,16 @@ impl Room {
     fn parts_for_lone_blocks(&self, blocks: u64) -> i64 {
         self.parts_for(Cost { data_blocks: blocks, growth_bytes: blocks * MAX_GROWTH_BYTES as u64 })
     }
+}
+
+/// In blocks of dense data. Each entry is taken to be as large as the average one in the leaves.
+pub fn taken_by(state: &State, usage: Usage) -> u64 {
+    let (layout, totals) = (&state.superblock.layout, state.index.tree.totals);
+    let in_leaves = state.index.volumes.entries.saturating_sub(totals.buffered).max(1);
+    let entry_bytes = totals.leaf_bytes.div_ceil(in_leaves).min(MAX_GROWTH_BYTES as u64);
+    let index_blocks = layout.index_blocks(usage.entries.saturating_mul(entry_bytes));
+    let dense_block = 1.0 + layout.index_blocks(MIN_DATA_BYTES as u64);
+    (((usage.data_blocks as f64 + index_blocks) / dense_block) as u64).max(usage.data_blocks)
 }
 
 /// The most nodes that the tree can have once all that was accepted has reached the leaves.

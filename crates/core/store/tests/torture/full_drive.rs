@@ -221,3 +221,29 @@ fn compaction_does_not_pass_for_room_on_its_way() {
     assert!(rig.store().activity().compaction, "room was promised until compaction had ended");
     assert!(!rig.store().space().reclaiming);
 }
+
+/// Managers plan copies up to 90% of a drive by this figure, so it must not be lower on a full one.
+#[test]
+fn the_room_that_a_group_takes_foretells_a_full_drive_however_sparse_it_is() {
+    for (stride, markers) in [(1, 0), (7, 0), (256, 0), (256 * 131, 0), (256, 3), (7, 40)] {
+        let mut rig = Rig::formatted(1, 1 << 14, Tuning::for_drive(1 << 14));
+        let mut filler = Filler { stride, longest: 1, ..Filler::new(1) };
+        while rig.store().space().writable > 0 || rig.store().space().reclaiming {
+            for _ in 0..markers {
+                let extent =
+                    Extent { object: object(filler.tick() as u32 + (1 << 24)), first: 0, count: 1 };
+                let zero = Change::Zero { extent, version: version(filler.sequence) };
+                rig.submit(change(zero, filler.sequence)).ok();
+            }
+            if filler.write(&mut rig, 1).is_err() || filler.sequence.is_multiple_of(64) {
+                rig.settle();
+            }
+        }
+        rig.store().request_checkpoint();
+        rig.settle();
+        let (space, group) = (rig.store().space(), rig.store().groups()[0]);
+        let taken = rig.store().room_taken_by(group);
+        println!("{stride} apart, with {markers} markers each: {taken} blocks of {space:?}");
+        assert!((94..=102).contains(&((taken + space.writable) * 100 / space.capacity)));
+    }
+}

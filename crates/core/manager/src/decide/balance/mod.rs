@@ -18,7 +18,7 @@ use crate::Config;
 use crate::fleet::View;
 
 /// They go in one swap, which etcd limits.
-const MOST_AT_ONCE: usize = 100;
+pub const MOST_AT_ONCE: usize = 100;
 
 /// The most pressing thing to do. The records are the groups' next.
 pub enum Need {

@@ -101,7 +101,9 @@ impl<'a> Scales<'a> {
         let one_copy = [sizes.iter().sum(), view.map.groups.len() as f64];
         let mut scales = Self {
             view,
-            pans: view.map.drives.keys().filter_map(|&id| Some((id, pan(view, id)?))).collect(),
+            pans: (view.map.drives.keys())
+                .filter_map(|&id| Some((id, pan(view, &sizes, id)?)))
+                .collect(),
             mean_size: one_copy[0] / one_copy[1].max(1.0),
             sizes,
             supplying: BTreeMap::new(),
@@ -137,7 +139,7 @@ impl<'a> Scales<'a> {
             pan.add(size, 1.0);
             copies += 1;
             if member.counted_since.is_none() {
-                (pan.arriving, pan.room) = (pan.arriving + 1, pan.room - size);
+                pan.arriving += 1;
                 *self.supplying.entry(group.primary).or_default() += 1;
             }
         }
@@ -185,7 +187,7 @@ impl<'a> Scales<'a> {
     }
 }
 
-fn pan(view: View<'_>, drive: DriveId) -> Option<Pan<'_>> {
+fn pan<'a>(view: View<'a>, sizes: &[f64], drive: DriveId) -> Option<Pan<'a>> {
     let bay = view.bay(drive).filter(|_| view.is_up(drive))?;
     let record = &view.map.drives[&drive];
     let capacity = record.capacity_blocks.max(1) as f64;
@@ -195,7 +197,7 @@ fn pan(view: View<'_>, drive: DriveId) -> Option<Pan<'_>> {
         capacity,
         held: [0.0; 2],
         target: [0.0; 2],
-        room: room_for_copies(bay),
+        room: room_for_copies(view, sizes, drive, bay),
         arriving: 0,
         promised: 0,
     })

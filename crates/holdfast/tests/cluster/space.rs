@@ -7,9 +7,7 @@ use holdfast_campaign::{Cluster, PATIENCE, Spec, eventually};
 use holdfast_nbd::client::Client;
 use holdfast_nbd::{Command, Errno};
 
-use crate::support::{
-    BLOCK, MIB, await_merge, connect, expect_at, json, noise, save, spec, used_bytes,
-};
+use crate::support::{BLOCK, MIB, await_merge, connect, expect_at, noise, save, spec, used_bytes};
 
 pub const DRIVE: usize = 256 * MIB;
 
@@ -197,27 +195,22 @@ fn trimming_a_volume_that_once_had_a_snapshot_empties_a_full_drive() -> Result<(
     cluster.finish()
 }
 
-/// A merge moves a whole object down before it frees any of it, and this drive's reserve is smaller than one.
+/// A merge moves a whole object down before it frees any of it, and 1% of this drive is less than one.
+/// All the groups begin at once.
 #[test]
-#[should_panic(expected = "a merge stops half way")]
-fn known_bug_a_merge_on_a_small_full_drive_stops_half_way() {
-    let is_merged = || {
-        let spec = Spec { drives_per_server: 1, drive_bytes: 64 * MIB as u64, ..spec() };
-        let cluster = Cluster::up(spec)?;
-        let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
-        for (name, bytes) in [("a", BLOCK), ("b", 16 * MIB)] {
-            save(&mut disk, &noise(1, bytes))?;
-            cluster.run(&format!("snapshot create db@{name}"))?;
-        }
-        fill(&cluster, connect(&cluster.volume("other", "--size 1G")?)?)?;
-        cluster.run("snapshot delete db@a")?;
-        std::thread::sleep(Duration::from_secs(10));
-        let is_merged = json(&cluster, "volume show db")?["merging"] == false;
-        cluster.run("volume delete other --force")?;
-        await_merge(&cluster, "db")?;
-        cluster.finish().map(|()| is_merged)
-    };
-    assert!(is_merged().unwrap(), "a merge stops half way");
+fn a_merge_on_a_small_full_drive_ends() -> Result<()> {
+    let spec = Spec { drives_per_server: 1, drive_bytes: 64 * MIB as u64, ..spec() };
+    let cluster = Cluster::up(spec)?;
+    let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
+    for (name, bytes) in [("a", BLOCK), ("b", 16 * MIB)] {
+        save(&mut disk, &noise(1, bytes))?;
+        cluster.run(&format!("snapshot create db@{name}"))?;
+    }
+    fill(&cluster, connect(&cluster.volume("other", "--size 1G")?)?)?;
+    cluster.run("snapshot delete db@a")?;
+    await_merge(&cluster, "db")?;
+    expect_at(&mut disk, 0, &noise(1, 16 * MIB))?;
+    cluster.finish()
 }
 
 /// Each block is alone in its object and layer. A directory of fixed size once ran out at 6%.

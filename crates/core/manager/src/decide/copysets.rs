@@ -157,10 +157,14 @@ impl Copysets {
         self.between_servers_of(a, b) < self.most_between_servers
     }
 
+    pub fn most_groups_between_servers(&self) -> usize {
+        self.most_between_servers * self.usual_groups
+    }
+
     /// Whether a group can go that way without two servers sharing more groups than their copysets
     /// would usually hold. Copysets grow, and a rebuild makes them between any servers.
     pub fn may_share_another_group(&self, from: Copyset, to: Copyset) -> bool {
-        let (before, most) = (self.pairs_of(from), self.most_between_servers * self.usual_groups);
+        let (before, most) = (self.pairs_of(from), self.most_groups_between_servers());
         self.pairs_of(to)
             .into_iter()
             .filter(|pair| !before.contains(pair))

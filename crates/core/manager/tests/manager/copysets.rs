@@ -6,7 +6,8 @@ use std::time::Duration;
 use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::Config;
 use holdfast_manager::api::{Place, PlaceKind, Request};
-use holdfast_map::GroupRecord;
+use holdfast_manager::etcd::{Change, Swap};
+use holdfast_map::{GroupRecord, RackId};
 use holdfast_wire::control::DriveState;
 
 use crate::server::{Bay, DRIVE_BLOCKS, Server};
@@ -257,6 +258,50 @@ fn three_servers_that_are_added_together_get_other_partners_too() {
     assert!(after <= before * 2, "{before} copies from one server, and then {after}");
 }
 
+/// As after a rack of Harrowgate's has been rebuilt, whose limits this fleet shares. The first two servers
+/// have four copysets in common, and the second is next in line wherever the first leads.
+#[test]
+fn no_server_supplies_too_much_of_the_rebuild_of_one_that_it_has_many_groups_in_common_with() {
+    let mut fleet = Fleet::new(15, 60, 4, 0);
+    fleet.settle();
+    let mut groups = fleet.world.groups();
+    let rack = |drive| server_of(drive) % 15;
+    for (first, second) in (0..4).map(|bay| (DriveId(bay), DriveId(256 + bay))) {
+        let sets = BTreeSet::from_iter(groups.iter().map(drives_of));
+        let with = |drive: DriveId, avoided: [u64; 2]| {
+            let suits = |it: &DriveId| *it == drive || !avoided.contains(&rack(*it));
+            sets.iter().find(|set| set.contains(&drive) && set.iter().all(suits)).unwrap()
+        };
+        // The second drive changes places with another, so that the drives stay even.
+        let one = with(first, [0, 1]);
+        let displaced = *one.last().unwrap();
+        let other = with(second, [0, rack(displaced)]);
+        for group in &mut groups {
+            let (from, to) = match drives_of(group) {
+                set if set == *one => (displaced, second),
+                set if set == *other => (second, displaced),
+                _ => continue,
+            };
+            let place = group.members.iter_mut().find(|it| it.drive == from).unwrap();
+            (place.drive, place.rack) = (to, RackId::named(&format!("rack{}", rack(to))));
+            group.members[1..].sort_by_key(|it| it.drive != second);
+            (group.primary, group.config) = (group.members[0].drive, group.config + 1);
+            group.standbys.clear();
+            let key = format!("holdfast/groups/{}", group.id.0);
+            let format_and_kind = fleet.world.etcd.entries[&key].value[..2].to_vec();
+            let value = Some(postcard::to_extend(&*group, format_and_kind).unwrap());
+            fleet
+                .world
+                .etcd
+                .transact(&[Swap { guards: vec![], writes: vec![Change { key, value }] }]);
+        }
+    }
+    fleet.world.tick();
+    assert!(fleet.outcome(0, 0).supplied_by_a_server > 21);
+    let outcome = fleet.settle();
+    assert!(outcome.supplied_by_a_server <= 21 && outcome.copied == 0, "{outcome:?}");
+}
+
 /// Eight drives, which are balanced by copysets as a large cluster's are, hold a few heavy groups among
 /// many light ones. Nothing changes, so no group has cause to come back to a copyset again and again.
 #[test]
@@ -363,8 +408,7 @@ fn harrowgates_year() {
 
 #[test]
 #[ignore = "takes an hour; see journal/copysets.md"]
-#[should_panic(expected = "outcome.supplied_by_a_server <= 21")]
-fn known_bug_one_server_supplies_too_much_of_a_rebuild_in_harrowgates_last_three_eventful_months() {
+fn harrowgates_last_three_eventful_months() {
     at_full_size([6, 9, 12].into_iter());
 }
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_block::{GroupId, OBJECT_BLOCKS, Time, VolumeId};
 use holdfast_store::Space;
 use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{FenceRoom, Reserve, Room};
@@ -47,11 +47,14 @@ pub enum Tier {
 }
 
 impl Tier {
-    /// How much of a reserve of this size is not for this tier.
-    pub fn must_leave(self, size: u64) -> u64 {
+    /// How much of the reserve is not for this tier.
+    pub fn must_leave(self, Reserve { size, for_a_merge, .. }: Reserve) -> u64 {
+        let shared = size.saturating_sub(for_a_merge);
         match self {
-            Self::Markers => size / 2,
-            Self::Resends => (size / 4).min(size.saturating_sub(MAX_WRITE_BLOCKS.into())),
+            Self::Markers => size - shared.div_ceil(2),
+            Self::Resends => {
+                size - shared + (shared / 4).min(shared.saturating_sub(MAX_WRITE_BLOCKS.into()))
+            }
             Self::Upkeep => LAST_BLOCKS,
             Self::Freeing => 0,
         }
@@ -124,8 +127,12 @@ impl Reservations {
 
     /// `None` while there is plenty of room.
     pub fn reserve(&self, space: Space) -> Option<Reserve> {
-        let (size, left, groups) = (reserve(space), self.spare(space), self.groups as u64);
-        (self.room(space) != Room::Plenty).then_some(Reserve { size, left, groups })
+        (self.room(space) != Room::Plenty).then(|| self.state_of_reserve(space))
+    }
+
+    fn state_of_reserve(&self, space: Space) -> Reserve {
+        let (left, groups) = (self.spare(space), self.groups as u64);
+        Reserve { size: reserve(space), for_a_merge: room_for_a_merge(space), left, groups }
     }
 
     /// Even while there is plenty of room here: another copy may have none, or none again in a moment.
@@ -142,20 +149,21 @@ impl Reservations {
 
     /// What has not been granted, and is open to this tier.
     pub fn spare_for(&self, space: Space, tier: Tier) -> u64 {
-        self.spare(space).saturating_sub(tier.must_leave(reserve(space)))
+        self.spare(space).saturating_sub(tier.must_leave(self.state_of_reserve(space)))
     }
 
     /// A standby gives up before its drive's own guests would be refused anything, and its writes are
     /// then erased as soon as the group serves without it.
     pub fn has_room_to_witness(&self, space: Space) -> bool {
-        self.room_for(space, reserve(space)) == Room::Plenty
+        self.room_for(space, reserve(space) - room_for_a_merge(space)) == Room::Plenty
             && space.used < space.capacity * CRITICAL_PERCENT / 100
     }
 
     /// A lone survivor's delta may use the first half of the reserve, short of what one resend needs.
     pub fn has_room_for_a_delta(&self, space: Space) -> bool {
         self.room(space) != Room::Full
-            || self.spare(space) >= (reserve(space) / 2).max(ROOM_FOR_A_WRITE)
+            || self.spare(space)
+                >= Tier::Markers.must_leave(self.state_of_reserve(space)).max(ROOM_FOR_A_WRITE)
     }
 
     /// Each group may add a few more after it has been told of the last room.
@@ -194,6 +202,14 @@ impl Reservations {
 /// Nearly 1% of the drive, and always enough for one resend and the tiers after it.
 fn reserve(space: Space) -> u64 {
     share_for_reserve(space).max(u64::from(MAX_WRITE_BLOCKS) + 2 * LAST_BLOCKS)
+        + room_for_a_merge(space)
+}
+
+/// A merge frees nothing until it has moved a whole object. A drive of under 32 MiB, which only a test
+/// would use, cannot spare that much.
+fn room_for_a_merge(space: Space) -> u64 {
+    let object = u64::from(OBJECT_BLOCKS);
+    if space.capacity >= 32 * object { object } else { 0 }
 }
 
 fn share_for_reserve(space: Space) -> u64 {
@@ -251,10 +267,13 @@ mod tests {
     #[test]
     fn each_tier_leaves_some_of_the_reserve_to_the_next_and_one_resend_always_fits() {
         for capacity in (500..100_000).step_by(50).chain([1 << 32]) {
-            let size = reserve(Space { capacity, ..with_writable(0) });
+            let it =
+                Reservations::default().state_of_reserve(Space { capacity, ..with_writable(0) });
             let tiers = [Tier::Markers, Tier::Resends, Tier::Upkeep, Tier::Freeing];
-            assert!(tiers.map(|tier| tier.must_leave(size)).is_sorted_by(|a, b| a > b));
-            assert!(size - Tier::Resends.must_leave(size) >= MAX_WRITE_BLOCKS.into());
+            assert!(tiers.map(|tier| tier.must_leave(it)).is_sorted_by(|a, b| a > b));
+            assert!(it.size - Tier::Resends.must_leave(it) >= MAX_WRITE_BLOCKS.into());
+            let for_merges = Tier::Resends.must_leave(it) - Tier::Upkeep.must_leave(it);
+            assert!(capacity < 8192 || for_merges >= OBJECT_BLOCKS.into());
         }
     }
 
@@ -262,8 +281,9 @@ mod tests {
     fn a_delta_may_use_half_of_the_reserve() {
         let (reservations, reserve) = (Reservations::default(), reserve(with_writable(0)));
         assert_eq!(reservations.room(with_writable(reserve - 1)), Room::Full);
-        assert!(reservations.has_room_for_a_delta(with_writable(reserve / 2)));
-        assert!(!reservations.has_room_for_a_delta(with_writable(reserve / 2 - 1)));
+        let half_way = (reserve + u64::from(OBJECT_BLOCKS)) / 2;
+        assert!(reservations.has_room_for_a_delta(with_writable(half_way)));
+        assert!(!reservations.has_room_for_a_delta(with_writable(half_way - 1)));
     }
 
     /// Guests are promised 85% of a drive, and rebuilds may take it to 90%.

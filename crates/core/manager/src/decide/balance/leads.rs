@@ -1,4 +1,4 @@
-//! Evens out how many groups each drive leads. No data moves.
+//! Evens out how many groups each drive leads, and would lead if a server were lost. No data moves.
 //!
 //! Invariant: it changes only the order of members. The primary hands over by itself, once the
 //! first member is counted and keeping up.
@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::DriveId;
-use holdfast_map::GroupRecord;
+use holdfast_map::{GroupRecord, ServerId};
+use rustc_hash::FxHashMap;
 
 use super::{MOST_AT_ONCE, is_calm};
 use crate::COPIES;
@@ -59,4 +60,37 @@ pub fn even_out(view: View) -> Vec<GroupRecord> {
         Some(next)
     };
     concerned.iter().map(|id| &map.groups[id]).filter_map(pass_on).take(MOST_AT_ONCE).collect()
+}
+
+/// A lost server's copies are pulled from their groups' primaries. Rebuilds, and the dissolving of
+/// copysets, can leave two servers with so many groups in common that one's link could not supply
+/// them in time. While it would supply `most` or more, those groups' third members become the next to lead.
+///
+/// Every change lowers the sum of the squares of the supplies, and none changes who leads now.
+pub fn spread_supplies(view: View, most: usize) -> Vec<GroupRecord> {
+    let servers = |group: &GroupRecord| -> Option<[ServerId; COPIES]> {
+        let [a, b, c] = group.members[..] else { return None };
+        let [a, b, c] = [a, b, c].map(|it| Some(view.map.drives.get(&it.drive)?.shard.server));
+        Some([a?, b?, c?])
+    };
+    // By the lost server, and then the one that supplies.
+    let mut supplies = FxHashMap::<_, usize>::default();
+    for [first, second, third] in view.map.groups.values().filter_map(servers) {
+        for pair in [(first, second), (second, first), (third, first)] {
+            *supplies.entry(pair).or_default() += 1;
+        }
+    }
+    let pass_on = |group: &GroupRecord| {
+        let [first, second, third] = servers(group)?;
+        let (giver, taker) =
+            (supplies[&(first, second)], *supplies.entry((first, third)).or_default());
+        if giver < most || giver <= taker + 1 || !is_calm(view, group) {
+            return None;
+        }
+        supplies.extend([((first, second), giver - 1), ((first, third), taker + 1)]);
+        let mut next = GroupRecord { config: group.config + 1, ..group.clone() };
+        next.members.swap(1, 2);
+        Some(next)
+    };
+    view.map.groups.values().filter_map(pass_on).take(MOST_AT_ONCE).collect()
 }

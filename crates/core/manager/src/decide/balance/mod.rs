@@ -68,6 +68,9 @@ pub fn need(view: View, config: &Config) -> Need {
     if groups.is_empty() && !is_moving {
         groups = leads::even_out(view);
     }
+    if let Some(copysets) = copysets.filter(|_| groups.is_empty() && !is_moving) {
+        groups = leads::spread_supplies(view, copysets.most_groups_between_servers() * 3 / 4);
+    }
     match (groups.is_empty(), is_moving) {
         (false, _) => Need::Even(groups),
         (true, true) => Need::Patience,

@@ -161,12 +161,12 @@ impl<'a, 'b> Planner<'a, 'b> {
         };
         let mut sets: Vec<_> = planner.copysets.all().filter(|&it| planner.is_up(it)).collect();
         sets.sort_by_cached_key(|&set| (planner.copysets.groups(set).len(), set.lot()));
-        planner.surplus = planner.choose_surplus(&sets);
         let fullness = |set: Copyset| set.drives().map(|it| planner.pan(it).fill(measure)).sum();
-        let kept = sets.into_iter().filter(|set| !planner.surplus.contains(set));
-        let mut kept: Vec<(f64, _)> = kept.map(|set| (fullness(set), set)).collect();
-        kept.sort_by(|a, b| a.0.total_cmp(&b.0));
-        planner.by_fullness = kept.into_iter().map(|(_, set)| set).collect();
+        let mut all: Vec<(f64, _)> = sets.iter().map(|&set| (fullness(set), set)).collect();
+        all.sort_by(|a, b| a.0.total_cmp(&b.0));
+        planner.by_fullness = all.into_iter().map(|(_, set)| set).collect();
+        planner.surplus = planner.choose_surplus(&sets);
+        planner.by_fullness.retain(|set| !planner.surplus.contains(set));
         planner
     }
 
@@ -190,14 +190,22 @@ impl<'a, 'b> Planner<'a, 'b> {
                 let kept = self.copysets.on(drive).len() - given_up.get(&drive).unwrap_or(&0);
                 kept > self.share_of_copysets(drive)
             };
-            let all_have_spare = set.drives().all(has_spare);
-            if all_have_spare {
+            let can_go = set.drives().all(has_spare) && self.can_be_emptied(*set);
+            if can_go {
                 set.drives().for_each(|drive| *given_up.entry(drive).or_default() += 1);
             }
-            all_have_spare
+            can_go
         };
         let too_many = self.copysets.count().saturating_sub(self.copysets.most());
         smallest_first.iter().copied().filter(can_be_spared).take(too_many).collect()
+    }
+
+    /// A group may be so large that it would overfill any other copyset. Another must then be dissolved.
+    fn can_be_emptied(&self, from: Copyset) -> bool {
+        let sizes = self.copysets.groups(from).iter().map(|&it| self.round.scales.size(it));
+        let largest = sizes.fold(0.0, f64::max);
+        let takes_it = |to: Copyset| to.without(from).all(|it| can_take(self.pan(it), largest));
+        self.destinations(from).any(|to| to != from && takes_it(to))
     }
 
     fn pan(&self, drive: DriveId) -> &Pan<'a> {

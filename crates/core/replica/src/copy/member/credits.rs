@@ -3,7 +3,7 @@
 //! Invariant: `flushed <= used <= granted`, and `granted - used` is reserved on the drive. New
 //! room is granted only as writes become durable, which bounds every queue on the way.
 
-use holdfast_wire::stream::MAX_WRITE_BLOCKS;
+use holdfast_block::OBJECT_BLOCKS;
 
 use crate::context::{Context, Rare, Tier};
 
@@ -12,7 +12,7 @@ pub struct Credits {
     pub granted: u64,
     pub used: u64,
     pub flushed: u64,
-    /// What the primary needs for its next write, which may be more than a small window.
+    /// What the primary needs for its next write, or for an object that it merges. That may be more than a small window.
     pub wanted: u64,
 }
 
@@ -42,7 +42,7 @@ impl Credits {
         let tier = if cx.route.record.awaits(cx.me()) { Tier::Freeing } else { Tier::Resends };
         let (space, reservations) = (cx.local.store.space(), &mut cx.local.reservations);
         let window_end = self.flushed + reservations.window(space);
-        let is_fair = self.wanted <= window_end + u64::from(MAX_WRITE_BLOCKS);
+        let is_fair = self.wanted <= window_end + u64::from(OBJECT_BLOCKS);
         let target = window_end.max(if is_fair { self.wanted } else { 0 });
         let grows = target > self.granted
             && target - self.granted <= reservations.spare_for(space, tier)

@@ -6,9 +6,9 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
+use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Time, Version, VolumeId};
 use holdfast_wire::control::{LayerMerge, LayerTask};
-use holdfast_wire::peer::Operation;
+use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::fences::Fences;
@@ -18,6 +18,9 @@ use crate::copy::member::Damage;
 
 /// Removing an object costs little, but must not fill the queue that guests' writes share.
 const PRUNES_AT_ONCE: u64 = 16;
+/// How long a merge waits for room for a whole object on a drive that frees nothing, in units of the
+/// timing's silence.
+const PATIENCE: u32 = 4;
 
 pub struct LayerMerger {
     pub layer_task: LayerTask,
@@ -25,6 +28,8 @@ pub struct LayerMerger {
     pass: Pass,
     step: Step,
     slot: Option<Slot>,
+    /// Since when no whole object has fitted.
+    cramped_since: Option<Time>,
 }
 
 /// One walk over the volume's objects.
@@ -73,7 +78,8 @@ impl LayerMerger {
             .merge
             .clone()
             .filter(|merge| merge.layers().highest() < Some(layer_task.sealed_below))?;
-        Some(Self { layer_task, merge, pass: Pass::default(), step: Step::Beginning, slot: None })
+        let (pass, step) = (Pass::default(), Step::Beginning);
+        Some(Self { layer_task, merge, pass, step, slot: None, cramped_since: None })
     }
 
     /// Says whether it is finished.
@@ -120,12 +126,8 @@ impl LayerMerger {
                 }
                 Step::Copying(blocks) => {
                     let layer = self.merge.layers().lowest().expect("it has the layer being moved");
-                    if !copy_some(
-                        cx,
-                        sequencer,
-                        ObjectKey { layer, ..self.pass.objects[0] },
-                        blocks,
-                    ) {
+                    let object = ObjectKey { layer, ..self.pass.objects[0] };
+                    if !copy_some(cx, sequencer, object, blocks, &mut self.cramped_since) {
                         return false;
                     }
                     continue;
@@ -256,18 +258,38 @@ fn leave_out_accepted_loss(cx: &Context, volume: VolumeId, blocks: &mut [Block])
     }
 }
 
-/// Numbers one write's worth of `blocks`, if there is room. A merge frees more than it takes, so
-/// it may use nearly all of the drives' reserve, and takes smaller steps if little of that is left.
+/// Numbers one write's worth of `blocks`, if there is room. A merge frees more than it takes, so it may
+/// use nearly all of the drives' reserve. There it takes room for all the rest of the object or none,
+/// or else the groups of a drive could each stop half way.
+///
+/// Something else may have used that room. Smaller steps can then still free what they overwrite.
 fn copy_some(
     cx: &mut Context,
     sequencer: &mut Sequencer,
     object: ObjectKey,
     blocks: &mut VecDeque<(u16, Content)>,
+    cramped_since: &mut Option<Time>,
 ) -> bool {
-    let most = sequencer.allowance(Tier::Upkeep).map_or(u64::MAX, |it| it.blocks);
-    let count = blocks.len().min(most.min(MAX_WRITE_BLOCKS.into()) as usize);
-    let operation = Operation::Set { object, blocks: blocks.range(..count).cloned().collect() };
-    let fits = count > 0 && sequencer.make_room(cx, operation.data_blocks());
+    let allowed = sequencer.allowance(Tier::Upkeep).map(|it| it.blocks);
+    let most = allowed.unwrap_or(u64::MAX);
+    let set = |first: usize, count: usize| Operation::Set {
+        object,
+        blocks: blocks.iter().skip(first).take(count).cloned().collect(),
+    };
+    let whole_step = usize::from(MAX_WRITE_BLOCKS);
+    let steps = (0..blocks.len()).step_by(whole_step);
+    let rest = allowed.map_or(0, |_| steps.map(|at| set(at, whole_step).data_blocks()).sum());
+    let (count, needed) = if rest <= most {
+        *cramped_since = None;
+        (whole_step, rest)
+    } else if cx.now() - *cramped_since.get_or_insert(cx.now()) > cx.timing().silence * PATIENCE {
+        (whole_step.min(most as usize), 0)
+    } else {
+        cramped_since.take_if(|_| sequencer.room() != Room::Full);
+        return false;
+    };
+    let (count, operation) = (count.min(blocks.len()), set(0, count));
+    let fits = count > 0 && sequencer.make_room(cx, operation.data_blocks().max(needed));
     if fits {
         cx.count(Rare::BlocksMergedDown);
         sequencer.append(cx, operation, Origin::Group);

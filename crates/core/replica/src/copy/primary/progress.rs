@@ -166,7 +166,7 @@ impl FollowerProgress {
     pub fn allowance(&self, tier: Tier) -> Option<Allowance> {
         let reserve = self.ack.reserve.filter(|_| self.ack.room != Room::Plenty)?;
         let left = reserve.left.saturating_add(self.ack.credits.saturating_sub(self.spent));
-        let blocks = left.saturating_sub(tier.must_leave(reserve.size));
+        let blocks = left.saturating_sub(tier.must_leave(reserve));
         Some(Allowance { blocks, share: blocks / reserve.groups.max(1) })
     }
 

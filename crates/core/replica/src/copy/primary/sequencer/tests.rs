@@ -114,7 +114,7 @@ fn an_ack_that_cannot_be_true_is_ignored() {
 fn the_group_has_the_room_of_its_fullest_awaited_drive() {
     let mut rig = Rig::new(&[A, B]);
     for (drive, room, share) in [(B, Room::Reclaiming, 7), (C, Room::Full, 0)] {
-        let reserve = Reserve { size: 100, left: share, groups: 1 };
+        let reserve = Reserve { size: 100, for_a_merge: 0, left: share, groups: 1 };
         rig.hear(drive, |ack| (ack.room, ack.reserve, ack.credits) = (room, Some(reserve), 0));
         assert_eq!(rig.sequencer.room(), Room::Reclaiming);
         assert_eq!(rig.sequencer.allowance(Tier::Freeing), Some(Allowance { blocks: 7, share: 7 }));
@@ -320,7 +320,7 @@ fn a_trim_counts_as_freeing_only_over_data_of_its_own_layer() {
 impl Rig {
     /// `B` is full, has granted nothing, and has so much of a reserve of 400 blocks left.
     fn hear_of_reserve(&mut self, left: u64) {
-        let reserve = Some(Reserve { size: 400, left, groups: 1 });
+        let reserve = Some(Reserve { size: 400, for_a_merge: 0, left, groups: 1 });
         self.hear(B, |ack| (ack.room, ack.reserve, ack.credits) = (Room::Full, reserve, 0));
     }
 }
@@ -373,7 +373,7 @@ fn groups_that_ask_at_once_for_what_each_heard_was_left_do_not_spend_the_last_of
         rig.hear_of_reserve(128);
         assert!(rig.sequencer.allowance(Tier::Upkeep).unwrap().blocks >= 64);
         left -= 64;
-        let reserve = Some(Reserve { size: 400, left, groups: 2 });
+        let reserve = Some(Reserve { size: 400, for_a_merge: 0, left, groups: 2 });
         rig.hear(B, |ack| (ack.credits, ack.reserve) = (64, reserve));
         rig.sequencer.allowance(Tier::Upkeep).unwrap().blocks.min(64)
     });

@@ -28,7 +28,6 @@ have three quarters of the reserve. The smallest drives keep 72 blocks back, and
 **What the review found.** Once pulls counted their markers, a marker of loss could be refused on a full drive. That ended the copy's epoch, again and
 again. Such markers now come out of the store's own spares, which `a_block_that_every_source_has_lost_is_marked_even_on_a_full_drive` checks.
 
-**What remains.** On a drive whose reserve is smaller than the objects that are being merged at once, those merges can all stop half way, until a trim or
-a delete frees room. A resend that held back its volume's trims was [mended later](bug-resend-holds-back-trims.md).
+**What remained.** Merges could all [stop half way](bug-merges-stop-half-way.md) on a drive whose reserve was small. A resend that held back its volume's trims was [mended later](bug-resend-holds-back-trims.md).
 
 **The original scripts** each said kept in 2 runs of 2.

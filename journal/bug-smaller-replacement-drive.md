@@ -15,6 +15,6 @@ up on the same condition. If there is room nowhere, the replacement is still use
 catch the planted bugs `replacement-needs-no-room` and `replacement-never-gives-way`.
 
 **The cost, found in review.** Room is judged by blocks, and very sparse data fills a drive sooner. A copy that seems to fit and does not can then be begun
-and given up on the same drive again and again. That was already so for drives that replace none.
+and given up on the same drive again and again. That was already so for drives that replace none, and has [since been fixed](bug-sparse-copy-is-begun-for-ever.md).
 
 **The original script** said kept in 1 run of 1.

@@ -47,14 +47,6 @@ only credits are lacking, writes wait for them, for at most the time in which a 
 during peering, where guests usually wait for a copy and so no limit applies. It now leaves the headroom alone like any other, and stops being a witness
 when it is short of room, unless a lone survivor needs it.
 
-## What is left
+## Later
 
-Managers plan by blocks, but very sparse data fills a drive sooner than its blocks suggest. The server notices that and pauses.
-If two drives are both in that state, a copy can be started on each in turn, at the pace of background work.
-
-Two races can give out the same room twice. Each fills a drive to 102% in the manager's tests, whose servers never pause a copy.
-
-- Each rebuild is guarded only by its own group's record, so two managers' batches can both take effect: `known_bug_two_managers_give_the_same_room_to_different_rebuilds`.
-  One swap with a counter, as for moves, should end that.
-- A copy stops reserving room once it is counted, although its drive's last report may not show it yet: `known_bug_a_copy_that_is_made_between_two_reports_takes_no_room`.
-  The error is at most what a drive can take in the three seconds for which a report counts.
+Two races could [give out the same room twice](bug-rebuilds-are-given-the-same-room.md), and [sparse data took more room than was planned](bug-sparse-copy-is-begun-for-ever.md).

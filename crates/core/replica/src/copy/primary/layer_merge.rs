@@ -263,7 +263,7 @@ fn leave_out_accepted_loss(cx: &Context, volume: VolumeId, blocks: &mut [Block])
 /// or else the groups of a drive could each stop half way.
 ///
 /// Something else may have used that room. Smaller steps can then still free what they overwrite.
-fn copy_some(
+pub(super) fn copy_some(
     cx: &mut Context,
     sequencer: &mut Sequencer,
     object: ObjectKey,

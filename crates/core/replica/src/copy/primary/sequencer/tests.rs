@@ -8,6 +8,7 @@ use crate::context::{Found, Purpose};
 use crate::copy::member::Damage;
 use crate::copy::primary::cataloguer::Cataloguer;
 use crate::copy::primary::checks::Checks;
+use crate::copy::primary::layer_merge::copy_some;
 use crate::copy::primary::need::{Need, Survey};
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
@@ -390,6 +391,29 @@ fn a_request_that_a_full_drive_cannot_grant_holds_up_no_smaller_one() {
         rig.follower(B).wanted
     });
     assert_eq!(asked, [64, 1, 1]);
+}
+
+#[test]
+fn a_merge_takes_room_for_a_whole_object_or_for_none_of_it() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.hear(A, |ack| ack.credits = 1000);
+    let data =
+        holdfast_block::Content::Data { checksum: Default::default(), bytes: Default::default() };
+    let mut blocks: VecDeque<_> = (0..200).map(|index| (index, data.clone())).collect();
+    let (object, mut cramped_since) = (trim_of(1, 0, 0, 1).extent.object, None);
+    let mut step = |rig: &mut Rig, left, credits| {
+        rig.hear_of_reserve(left);
+        rig.hear(B, |ack| ack.credits = credits);
+        copy_some(&mut rig.it.cx(), &mut rig.sequencer, object, &mut blocks, &mut cramped_since)
+    };
+    assert!(!step(&mut rig, 100, 64), "it took room for a part");
+    assert!(!step(&mut rig, 300, 64) && rig.follower(B).wanted == 200);
+    assert!(step(&mut rig, 100, 200));
+
+    // Something else has used the room, and nothing comes back.
+    assert!(!step(&mut rig, 10, 128));
+    rig.it.pass(Duration::from_secs(2));
+    assert!(step(&mut rig, 10, 128));
 }
 
 #[test]

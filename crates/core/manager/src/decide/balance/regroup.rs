@@ -183,29 +183,35 @@ impl<'a, 'b> Planner<'a, 'b> {
         }
     }
 
+    /// A group may be so large that it would overfill nearly any other copyset. So one is chosen only if
+    /// its largest group has somewhere to go, and that copyset is then kept.
     fn choose_surplus(&self, smallest_first: &[Copyset]) -> BTreeSet<Copyset> {
-        let mut given_up = BTreeMap::<DriveId, usize>::new();
-        let can_be_spared = |set: &Copyset| {
-            let has_spare = |drive| {
-                let kept = self.copysets.on(drive).len() - given_up.get(&drive).unwrap_or(&0);
-                kept > self.share_of_copysets(drive)
-            };
-            let can_go = set.drives().all(has_spare) && self.can_be_emptied(*set);
-            if can_go {
-                set.drives().for_each(|drive| *given_up.entry(drive).or_default() += 1);
-            }
-            can_go
-        };
         let too_many = self.copysets.count().saturating_sub(self.copysets.most());
-        smallest_first.iter().copied().filter(can_be_spared).take(too_many).collect()
-    }
-
-    /// A group may be so large that it would overfill any other copyset. Another must then be dissolved.
-    fn can_be_emptied(&self, from: Copyset) -> bool {
-        let sizes = self.copysets.groups(from).iter().map(|&it| self.round.scales.size(it));
-        let largest = sizes.fold(0.0, f64::max);
-        let takes_it = |to: Copyset| to.without(from).all(|it| can_take(self.pan(it), largest));
-        self.destinations(from).any(|to| to != from && takes_it(to))
+        let mut given_up = BTreeMap::<DriveId, usize>::new();
+        let (mut surplus, mut kept) = (BTreeSet::new(), BTreeSet::new());
+        for &set in smallest_first {
+            let has_spare = |drive| {
+                let left = self.copysets.on(drive).len() - given_up.get(&drive).unwrap_or(&0);
+                left > self.share_of_copysets(drive)
+            };
+            if surplus.len() == too_many || kept.contains(&set) || !set.drives().all(has_spare) {
+                continue;
+            }
+            let sizes = self.copysets.groups(set).iter().map(|&it| self.round.scales.size(it));
+            let largest = sizes.fold(0.0, f64::max);
+            let takes_it = |to: &Copyset| {
+                *to != set
+                    && !surplus.contains(to)
+                    && to.without(set).all(|drive| can_take(self.pan(drive), largest))
+            };
+            let ways_out = self.destinations(set).filter(takes_it);
+            if let Some(to) = ways_out.max_by_key(|&to| self.copysets.groups(to).len()) {
+                set.drives().for_each(|drive| *given_up.entry(drive).or_default() += 1);
+                surplus.insert(set);
+                kept.insert(to);
+            }
+        }
+        surplus
     }
 
     fn pan(&self, drive: DriveId) -> &Pan<'a> {

@@ -16,6 +16,8 @@ use crate::Request;
 
 /// Longer than any wait of a guest whose cluster is well.
 const STALL: Duration = Duration::from_millis(500);
+/// One request that has waited this long is a stall too, although others are answered meanwhile.
+const LEFT_BEHIND: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Meter {
@@ -33,6 +35,7 @@ pub struct Stamp {
     kind: Kind,
     bytes: u32,
     arrived: Time,
+    cohort: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -48,7 +51,11 @@ struct Gauge {
     window: Counts,
     window_commits: Waits,
     totals: Totals,
-    unanswered: u64,
+    /// By cohort. New requests join the `young` one. Once the other is empty, they change places.
+    unanswered: [u64; 2],
+    young: bool,
+    /// All of the old cohort had arrived by then.
+    changed_at: Time,
     /// The last answer, or the arrival that ended an idle spell.
     moved_at: Time,
     /// Of the last write since the last flush.
@@ -64,13 +71,29 @@ pub struct Totals {
     pub stalled_for: Option<Duration>,
 }
 
+impl Gauge {
+    fn strike_off(&mut self, stamp: Stamp) {
+        let unanswered = &mut self.unanswered[usize::from(stamp.cohort)];
+        *unanswered = unanswered.saturating_sub(1);
+    }
+
+    fn stalled_for(&mut self, now: Time) -> Option<Duration> {
+        if self.unanswered[usize::from(!self.young)] == 0 {
+            (self.young, self.changed_at) = (!self.young, now);
+        }
+        let (quiet, oldest) = (now - self.moved_at, now - self.changed_at);
+        let of_all = (self.unanswered != [0; 2] && quiet >= STALL).then_some(quiet);
+        of_all.max((oldest >= LEFT_BEHIND).then_some(oldest))
+    }
+}
+
 impl Meter {
     pub fn arrive(&mut self, now: Time, volume: VolumeId, request: &Request) -> Stamp {
         let gauge = self.volumes.entry(volume).or_default();
-        if gauge.unanswered == 0 {
+        if gauge.unanswered == [0; 2] {
             gauge.moved_at = now;
         }
-        gauge.unanswered += 1;
+        gauge.unanswered[usize::from(gauge.young)] += 1;
         let write = |fua| if fua { Kind::DurableWrite } else { Kind::Write };
         let (kind, bytes) = match *request {
             Request::Read { length, .. } => (Kind::Read, length),
@@ -79,12 +102,13 @@ impl Meter {
             Request::Zero { fua, .. } => (write(fua), 0),
             Request::Flush => (Kind::Flush, 0),
         };
-        Stamp { volume, kind, bytes, arrived: now }
+        Stamp { volume, kind, bytes, arrived: now, cohort: gauge.young }
     }
 
     pub fn answer(&mut self, now: Time, stamp: Stamp, succeeded: bool) {
         let Some(gauge) = self.volumes.get_mut(&stamp.volume) else { return };
-        (gauge.unanswered, gauge.moved_at) = (gauge.unanswered.saturating_sub(1), now);
+        gauge.strike_off(stamp);
+        gauge.moved_at = now;
         let (counts, wait) = (&mut gauge.window, now - stamp.arrived);
         match stamp.kind {
             _ if !succeeded => counts.errors += 1,
@@ -112,7 +136,7 @@ impl Meter {
     /// Its guest has gone, so it will get no answer.
     pub fn abandon(&mut self, stamp: Stamp) {
         if let Some(gauge) = self.volumes.get_mut(&stamp.volume) {
-            gauge.unanswered = gauge.unanswered.saturating_sub(1);
+            gauge.strike_off(stamp);
         }
     }
 
@@ -123,9 +147,8 @@ impl Meter {
         let rates = |counts: Counts| counts.combine(counts, |count, _| rate(count));
         let (mut all, mut traffic) = (Counts::default(), Traffic::default());
         for (&volume, gauge) in &mut self.volumes {
+            gauge.totals.stalled_for = gauge.stalled_for(now);
             let (counts, totals) = (std::mem::take(&mut gauge.window), &mut gauge.totals);
-            let quiet = now - gauge.moved_at;
-            totals.stalled_for = (gauge.unanswered > 0 && quiet >= STALL).then_some(quiet);
             if counts == Counts::default() && totals.stalled_for.is_none() {
                 continue;
             }
@@ -192,6 +215,25 @@ mod tests {
         let Traffic { per_second, commits, .. } = meter.last_window();
         assert_eq!((commits.count(), commits.sum()), (1, Duration::from_millis(3)));
         assert_eq!((per_second.written_bytes, per_second.flushes), (8192, 4));
+    }
+
+    /// As when the gateway cannot reach one primary, or a resent write waits for room while reads go on.
+    #[test]
+    fn a_request_that_is_left_behind_is_a_stall_although_others_are_answered() {
+        let mut meter = Meter::default();
+        let left = meter.arrive(at(500), VOLUME, &Request::Flush);
+        let mut latest = meter.arrive(at(500), VOLUME, &Request::Flush);
+        for second in 1..=30 {
+            let (now, before) = (at(second * 1000), latest);
+            latest = meter.arrive(now, VOLUME, &Request::Flush);
+            meter.answer(now, before, true);
+            if second == 20 {
+                meter.answer(now, left, true);
+            }
+            meter.close_window(now, |_| true);
+            let expected = (6..20).contains(&second).then(|| Duration::from_secs(second - 1));
+            assert_eq!(meter.last_window().busiest[0].stalled_for, expected, "at {second} s");
+        }
     }
 
     #[test]

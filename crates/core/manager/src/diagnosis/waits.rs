@@ -3,15 +3,15 @@
 //! Invariant: it goes by who says that it waits, and not by a list of known faults. So a wait is named
 //! even when every group and drive is well. A command's wait is a note, since most last a moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::GroupId;
-use holdfast_map::RateLimits;
+use holdfast_map::{GatewayId, RateLimits};
 use holdfast_wire::catalog::Subject;
 
 use super::some;
-use crate::api::{Status, VolumeState};
+use crate::api::{DriveCondition, Status, VolumeState};
 use crate::decide::{affected, lookup, volumes};
 use crate::fleet::View;
 use crate::mirror::VolumeRecord;
@@ -44,6 +44,15 @@ pub fn examine(view: View, status: &mut Status) {
             .iter()
             .for_each(|it| waits.entry(cause()).or_default().push(it.name.clone()));
     }
+    for (id, purge) in &view.map.purges {
+        let cause = format!("{} to erase the data", some("group", &purge.groups));
+        waits.entry(("deleted volume", cause)).or_default().push(id.to_string());
+    }
+    let unscrubbed = status.unscrubbed(status.scrub_round);
+    for drive in unscrubbed.filter(|it| it.condition == DriveCondition::Up) {
+        let cause = format!("scrub {} to finish", status.scrub_round);
+        waits.entry(("drive", cause)).or_default().push(format!("{}:{}", drive.server, drive.slot));
+    }
     let notes = waits
         .iter()
         .map(|((noun, cause), names)| format!("Waiting for {cause}: {}.", some(noun, names)));
@@ -65,7 +74,14 @@ fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item 
     };
     let is_locked = view.map.lock_on(Subject::Volume(volume.spec.id)).is_some();
     let of_drives = is_locked.then(|| "enough drives to save a change".to_owned());
-    of_gateway.into_iter().chain(of_drives).chain(awaited_by_handover(view, volume))
+    let history = &volume.history;
+    let of_flattening = (history.flattening && volume.attachment.is_some())
+        .then(|| format!("{} to copy the parents, in a flattening", gateway()));
+    let of_merging = (history.merging.as_ref())
+        .map(|it| format!("{} to free the space of old layers", some("group", &it.groups)));
+    [of_gateway, of_drives, awaited_by_handover(view, volume), of_flattening, of_merging]
+        .into_iter()
+        .flatten()
 }
 
 fn awaited_by_handover(view: View, volume: &VolumeRecord) -> Option<String> {
@@ -76,31 +92,39 @@ fn awaited_by_handover(view: View, volume: &VolumeRecord) -> Option<String> {
     })
 }
 
+/// A gateway may serve a volume as its owner, for a guest that is migrating, or as a snapshot's export.
 fn examine_guests(view: View, status: &mut Status) {
-    let traffic = view.traffic().flat_map(|traffic| &traffic.busiest);
-    let stalled = traffic.filter(|it| it.stalled_for >= Some(LONG));
-    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for volume in stalled.filter_map(|it| view.map.volumes.get(&it.volume)) {
-        by_cause.entry(why_guests_wait(view, volume)).or_default().push(&volume.spec.name);
+    let mut by_cause = BTreeMap::<_, BTreeSet<_>>::new();
+    for (lane, traffic) in view.traffic_by_lane() {
+        for stalled in traffic.busiest.iter().filter(|it| it.stalled_for >= Some(LONG)) {
+            let Some(volume) = view.map.served_as(lane.gateway, stalled.volume) else { continue };
+            let snapshot = volume.history.exported_as(stalled.volume);
+            let name = &volume.spec.name;
+            by_cause
+                .entry(why_guests_wait(view, volume, lane.gateway, snapshot.is_some()))
+                .or_default()
+                .insert(snapshot.map_or(name.clone(), |it| format!("{name}@{}", it.name)));
+        }
     }
-    for ((cause, remedy), mut names) in by_cause {
-        names.sort();
-        names.dedup();
-        status.critical(
-            format!("The guests of {} get no answers: {cause}.", some("volume", &names)),
-            remedy,
-        );
+    for ((cause, remedy), names) in by_cause {
+        let names = some("volume", &Vec::from_iter(names));
+        status.critical(format!("The guests of {names} get no answers: {cause}."), remedy);
     }
 }
 
-fn why_guests_wait(view: View, volume: &VolumeRecord) -> (String, &'static str) {
+fn why_guests_wait(
+    view: View,
+    volume: &VolumeRecord,
+    through: GatewayId,
+    only_read: bool,
+) -> (String, &'static str) {
     let groups = Vec::from_iter(affected::stripes(volume).map(|(_, group)| group));
     let is_stalled = |id: &GroupId| view.map.groups.get(id).is_none_or(|it| !view.is_serving(it));
     if groups.iter().any(is_stalled) {
         ("a group is not serving".to_owned(), "See what is said of the groups.")
-    } else if let Some(awaited) = awaited_by_handover(view, volume) {
+    } else if let Some(awaited) = awaited_by_handover(view, volume).filter(|_| !only_read) {
         (format!("they wait for {awaited}"), "Check that both gateways reach the managers.")
-    } else if view.lacks_headroom(&volume.spec.groups) {
+    } else if !only_read && view.lacks_headroom(&volume.spec.groups) {
         let remedy = "Add drives, or delete volumes or snapshots.";
         ("a drive is nearly full, so their writes may be waiting for room".to_owned(), remedy)
     } else {
@@ -108,7 +132,8 @@ fn why_guests_wait(view: View, volume: &VolumeRecord) -> (String, &'static str) 
             true => "Check that hypervisor's network, and read its gateway's log.",
             false => "Check that hypervisor's network, its gateway's log, and the volumes' limits.",
         };
-        (format!("their groups serve, but not through {}", gateway(view, volume)), remedy)
+        let name = view.map.gateways.get(&through).map_or("", |it| &it.info.name);
+        (format!("their groups serve, but not through gateway {name}"), remedy)
     }
 }
 

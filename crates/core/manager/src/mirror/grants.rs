@@ -58,6 +58,11 @@ impl Mirror {
         served.filter_map(|(&(_, id), owner)| Some((id, self.volumes.get(owner)?)))
     }
 
+    /// The record that has this volume or export, if the gateway serves it.
+    pub fn served_as(&self, gateway: GatewayId, id: VolumeId) -> Option<&VolumeRecord> {
+        self.volumes.get(self.served_by_gateway.get(&(gateway, id))?)
+    }
+
     /// Whether the volume or export is among the lane's grants.
     pub fn is_granted(&self, lane: LaneId, id: VolumeId) -> bool {
         self.served_by_gateway.contains_key(&(lane.gateway, id))

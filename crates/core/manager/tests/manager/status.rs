@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_manager::api::{
-    DriveCondition, EtcdDatabase, LostBlock, Peer, PeerCondition, PeerState, Request, Response,
-    ScrubRound,
+    Attach, DriveCondition, EtcdDatabase, LostBlock, Peer, PeerCondition, PeerState, Request,
+    Response, ScrubRound,
 };
 use holdfast_manager::etcd;
 use holdfast_map::Endpoint;
@@ -12,6 +12,7 @@ use holdfast_wire::control::{LaneReport, Loss, ToManager};
 use holdfast_wire::traffic::{Traffic, VolumeTraffic};
 
 use crate::server::{Bay, Server};
+use crate::snapshots::{clone, delete, run, take, world_with};
 use crate::volumes::{attach, lane, start};
 use crate::world::{ManagerNode, World, assert_notes, assert_says, create};
 
@@ -155,6 +156,51 @@ fn a_guest_that_gets_no_answers_is_named_although_every_group_serves() {
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.run(4);
     assert_says(&status_after(&mut world, 20), "get no answers: a group is not serving");
+}
+
+#[test]
+fn a_backup_that_gets_no_answers_is_named_with_the_gateway_of_its_export() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "b", 1);
+    run(&mut world, [take("db@a")]);
+    let export = Request::Export { snapshot: "db@a".parse().unwrap(), gateway: Some("b".into()) };
+    let Ok(Response::Snapshot(snapshot)) = world.call(0, export) else { panic!("no export") };
+    let (volume, stalled_for) = (snapshot.exports[0].id, Some(Duration::from_secs(20)));
+    let stalled =
+        VolumeTraffic { volume, per_second: Default::default(), commit_p99: None, stalled_for };
+    let traffic = Traffic { busiest: vec![stalled], ..Traffic::default() };
+    let report = LaneReport { traffic, ..LaneReport::default() };
+    world.tell(0, Endpoint::Lane(lane("b")), ToManager::LaneReport(report));
+    let status = world.managers[0].core.status(world.now);
+    assert_says(&status, "db@a get no answers: their groups serve, but not through gateway b");
+}
+
+/// Whatever holds them up, and even if that is nothing which `status` knows as a fault.
+#[test]
+fn a_flattening_a_merge_a_scrub_and_a_delete_are_named_until_they_end() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "a", 1);
+    world.script.merges_wait = true;
+    let other = create("other", 1 << 30, 7);
+    run(&mut world, [take("db@a"), take("db@b"), delete("db@a"), clone("db@b", "vm"), other]);
+    let how = Attach { gateway: Some("a".into()), ..Attach::default() };
+    let name = || "vm".to_owned();
+    run(&mut world, [Request::Attach { name: name(), how }, Request::Flatten { name: name() }]);
+    let status = world.status(0);
+    assert_notes(&status, "gateway a to copy the parents, in a flattening: volume vm");
+    assert_notes(&status, "to free the space of old layers: volume db");
+
+    world.script.nobody_reports = true;
+    world.call(0, Request::Scrub).unwrap();
+    world.call(0, Request::Delete { name: "other".into(), id: None }).unwrap();
+    let status = world.managers[0].core.status(world.now);
+    assert_notes(&status, "Waiting for scrub 1 to finish: drives server0:slot0, ");
+    assert_notes(&status, "to erase the data: deleted volume ");
+
+    (world.script.nobody_reports, world.script.merges_wait) = (false, false);
+    run(&mut world, [Request::CancelFlatten { name: name() }, Request::Scrub]);
+    let notes = world.status(0).notes;
+    assert!(notes.iter().all(|it| !it.contains("Waiting") || it.contains("take up")), "{notes:?}");
 }
 
 #[test]

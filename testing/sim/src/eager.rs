@@ -1,9 +1,9 @@
-//! An operator who keeps reading `status` through a storm, and does what it says at once.
+//! An operator who keeps reading `status`, in a storm and after it, and does what it says at once.
 //!
 //! Invariant: whatever this operator is told to do loses nothing that some drive still holds. They
 //! do not wait to see whether a silent drive is dead, except before they give up data.
 
-use holdfast_manager::api::{Problem, Request, Response, Status, TrustSurvivors};
+use holdfast_manager::api::{AcceptLoss, Problem, Request, Response, Status, TrustSurvivors};
 
 use crate::dice::{micros, millis};
 use crate::errands::{Answer, Purpose};
@@ -25,19 +25,54 @@ impl World<'_> {
             return;
         }
         self.call_eager_operator();
-        let Ok(Response::Status(status)) = answer else { return };
-        // Both commands warn of what they cannot see: a drive, or an etcd, that has gone back.
-        if !self.nemesis.may_have_an_old_image && !status.groups_with_survivor.is_empty() {
+        if let Ok(Response::Status(status)) = answer {
+            self.act_at_once(&status);
+        }
+    }
+
+    /// The advice that gives up data is judged instead of followed, since it says "if it is gone for good".
+    pub(crate) fn act_at_once(&mut self, status: &Status) {
+        // These commands warn of what they cannot see: a drive, or an etcd, that has gone back.
+        let has_old_image =
+            self.nemesis.may_have_an_old_image || self.nemesis.operator_knows_of_old_image;
+        if !has_old_image && !status.groups_with_survivor.is_empty() {
             let groups = status.groups_with_survivor.clone();
             self.obey("trust-survivor-at-once", Request::TrustSurvivors(TrustSurvivors { groups }));
+        }
+        if !has_old_image && !status.groups_with_newer_copy.is_empty() {
+            let groups = status.groups_with_newer_copy.clone();
+            let request = AcceptLoss { groups, discard_newer: true, ..AcceptLoss::default() };
+            self.obey("discard-newer-at-once", Request::AcceptLoss(request));
         }
         let says = |words| status.problems.iter().any(|it| it.remedy.contains(words));
         if !self.scenario.loses_map && says("holdfast map confirm") {
             self.obey("map-confirm-at-once", Request::ConfirmMap);
         }
         for problem in &status.problems {
-            self.judge_advice_to_accept_a_loss(&status, problem);
-            self.judge_advice_to_overwrite(&status, problem);
+            self.judge_advice_to_accept_a_loss(status, problem);
+            self.judge_advice_to_overwrite(status, problem);
+            self.restart_as_advised(problem);
+        }
+        for drain in &status.drains {
+            let advice = format!("Nothing is left on {}.", drain.place);
+            if status.map_current && status.notes.iter().any(|it| it.starts_with(&advice)) {
+                self.obey("remove-at-once", Request::Remove { place: drain.place.clone() });
+            }
+        }
+    }
+
+    /// Once for each drive, as a person would.
+    fn restart_as_advised(&mut self, problem: &Problem) {
+        let mut sentences = problem.remedy.split(". ");
+        let Some(advice) = sentences.find(|it| it.starts_with("Restart the server of")) else {
+            return;
+        };
+        for slot in 0..self.slots.len() {
+            let drive = self.drive_kept_in(slot).filter(|it| advice.contains(&it.to_string()));
+            if drive.is_some_and(|it| self.nemesis.restarted_on_advice.insert(it)) {
+                self.tally.add("operator", "restart-at-once", 1);
+                self.kill_for(self.machine_of_slot(slot), millis(1));
+            }
         }
     }
 

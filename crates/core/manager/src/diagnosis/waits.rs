@@ -106,10 +106,20 @@ fn examine_guests(view: View, status: &mut Status) {
                 .insert(snapshot.map_or(name.clone(), |it| format!("{name}@{}", it.name)));
         }
     }
+    for volume in view.map.volumes.values().filter(|it| is_short_of_memory(view, it)) {
+        let Some(lane) = view.map.lane_of(volume) else { continue };
+        let cause = why_guests_wait(view, volume, lane.gateway, false);
+        by_cause.entry(cause).or_default().insert(volume.spec.name.clone());
+    }
     for ((cause, remedy), names) in by_cause {
         let names = some("volume", &Vec::from_iter(names));
         status.critical(format!("The guests of {names} get no answers: {cause}."), remedy);
     }
+}
+
+fn is_short_of_memory(view: View, volume: &VolumeRecord) -> bool {
+    let (_, report) = volumes::state(view, volume);
+    report.is_some_and(|it| it.state == holdfast_wire::control::VolumeState::ShortOfMemory)
 }
 
 fn why_guests_wait(
@@ -122,6 +132,12 @@ fn why_guests_wait(
     let is_stalled = |id: &GroupId| view.map.groups.get(id).is_none_or(|it| !view.is_serving(it));
     if groups.iter().any(is_stalled) {
         ("a group is not serving".to_owned(), "See what is said of the groups.")
+    } else if !only_read && is_short_of_memory(view, volume) {
+        let cause = format!("the shared memory of {} is full", gateway(view, volume));
+        (
+            cause,
+            "Free or enlarge the file system of its `--retain-dir`. Large writes wait for that.",
+        )
     } else if let Some(awaited) = awaited_by_handover(view, volume).filter(|_| !only_read) {
         (format!("they wait for {awaited}"), "Check that both gateways reach the managers.")
     } else if !only_read && view.lacks_headroom(&volume.spec.groups) {

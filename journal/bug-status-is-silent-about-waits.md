@@ -14,8 +14,7 @@ Two servers with one name displace each other's connections, so a manager hears 
 within ten seconds (`twins.rs`). From then on it does not take the other machine's drive in the same slot for a replacement.
 
 **What is left.** Before the first set has come back, that second drive does pass for a replacement, and a rebuild may begin
-(`known_bug_a_twin_servers_first_report_passes_for_a_replacement`). A volume counts as stalled only if none
-of its requests is answered, so a guest that gets answers from some groups and none from another is named only through that group.
+(`known_bug_a_twin_servers_first_report_passes_for_a_replacement`). [More waits](bug-some-waits-go-unnamed.md) were named later.
 
 **Tests.** `snapshots::status_names_a_snapshot_that_stays_pending`, `status::a_guest_that_gets_no_answers_is_named_although_every_group_serves` and
 `status::two_servers_under_one_name_are_named_and_neither_passes_for_a_replacement`, with the planted bugs `waits-go-unnamed` and `twin-passes-for-a-replacement`.

@@ -204,6 +204,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [One guest's trims used up a full drive's reserve](bug-small-trims-use-up-the-reserve.md)
 - [A smaller replacement drive left groups on two copies](bug-smaller-replacement-drive.md)
 - [A snapshot held half a write](bug-snapshot-holds-half-a-write.md)
+- [Some waits were not named by status](bug-some-waits-go-unnamed.md)
 - [A hostile source took back a volume that had not been written, and a restart renewed an invitation](bug-source-takes-an-unwritten-volume-back.md)
 - [A sparse copy was begun and given up for ever](bug-sparse-copy-is-begun-for-ever.md)
 - [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)

@@ -8,7 +8,7 @@ use holdfast_nbd::client::Client;
 use holdfast_nbd::{Command, Errno};
 
 use crate::support::{
-    BLOCK, MIB, await_merge, connect, expect_at, json, noise, save, spec, used_bytes,
+    BLOCK, MIB, await_merge, connect, expect_at, noise, refused, save, spec, used_bytes,
 };
 
 pub const DRIVE: usize = 256 * MIB;
@@ -197,27 +197,75 @@ fn trimming_a_volume_that_once_had_a_snapshot_empties_a_full_drive() -> Result<(
     cluster.finish()
 }
 
-/// A merge moves a whole object down before it frees any of it, and this drive's reserve is smaller than one.
+/// A merge moves a whole object down before it frees any of it, and 1% of this drive is less than one.
+/// All the groups begin at once.
 #[test]
-#[should_panic(expected = "a merge stops half way")]
-fn known_bug_a_merge_on_a_small_full_drive_stops_half_way() {
-    let is_merged = || {
+fn a_merge_on_a_small_full_drive_ends() -> Result<()> {
+    let spec = Spec { drives_per_server: 1, drive_bytes: 64 * MIB as u64, ..spec() };
+    let cluster = Cluster::up(spec)?;
+    let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
+    for (name, bytes) in [("a", BLOCK), ("b", 16 * MIB)] {
+        save(&mut disk, &noise(1, bytes))?;
+        cluster.run(&format!("snapshot create db@{name}"))?;
+    }
+    fill(&cluster, connect(&cluster.volume("other", "--size 1G")?)?)?;
+    cluster.run("snapshot delete db@a")?;
+    await_merge(&cluster, "db")?;
+    expect_at(&mut disk, 0, &noise(1, 16 * MIB))?;
+    cluster.finish()
+}
+
+/// Until its layers are merged, the volume takes twice its size. The managers are held up, so that the guest
+/// is sure to outrun them.
+#[test]
+#[should_panic(expected = "an overwrite is refused")]
+fn known_bug_overwrites_that_outrun_a_merge_are_refused_for_a_while() {
+    let is_refused = || {
+        let spec = Spec { drives_per_server: 1, drive_bytes: 64 * MIB as u64, ..spec() };
+        let mut cluster = Cluster::up(spec)?;
+        let (mut disk, data) = (connect(&cluster.volume("db", "--size 32M")?)?, noise(2, 32 * MIB));
+        save(&mut disk, &noise(1, data.len()))?;
+        cluster.run("snapshot create db@backup")?;
+        cluster.run("snapshot delete db@backup")?;
+        let managers = cluster.names(|it| it.name.starts_with("manager"))?;
+        cluster.kill(&managers)?;
+        let is_refused = save(&mut disk, &data).is_err();
+        cluster.start(&managers)?;
+
+        // Writes resume by themselves.
+        for (at, piece) in (0..).step_by(MIB).zip(data.chunks(MIB)) {
+            eventually("room", || Ok(disk.write(at, piece.to_vec()).ok()))?;
+        }
+        expect_at(&mut disk, 0, &data)?;
+        cluster.finish().map(|()| is_refused)
+    };
+    assert!(!is_refused().unwrap(), "an overwrite is refused");
+}
+
+/// The drives have no room for a second copy of the image, so the flattening pauses.
+#[test]
+#[should_panic(expected = "its room stays taken")]
+fn known_bug_a_flattening_that_is_called_off_gives_no_room_back() {
+    let room_kept = || {
         let spec = Spec { drives_per_server: 1, drive_bytes: 64 * MIB as u64, ..spec() };
         let cluster = Cluster::up(spec)?;
-        let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
-        for (name, bytes) in [("a", BLOCK), ("b", 16 * MIB)] {
-            save(&mut disk, &noise(1, bytes))?;
-            cluster.run(&format!("snapshot create db@{name}"))?;
-        }
-        fill(&cluster, connect(&cluster.volume("other", "--size 1G")?)?)?;
-        cluster.run("snapshot delete db@a")?;
-        std::thread::sleep(Duration::from_secs(10));
-        let is_merged = json(&cluster, "volume show db")?["merging"] == false;
-        cluster.run("volume delete other --force")?;
-        await_merge(&cluster, "db")?;
-        cluster.finish().map(|()| is_merged)
+        save(&mut connect(&cluster.volume("image", "--size 32M")?)?, &noise(1, 32 * MIB))?;
+        cluster.run("snapshot create image@gold")?;
+        cluster.run("volume clone image@gold vm")?;
+        cluster.run("volume attach vm")?;
+        std::thread::scope(|scope| {
+            let mut flatten = cluster.command("volume flatten vm");
+            let waiting = scope.spawn(move || refused(&mut flatten, "called off"));
+            eventually("it to take room", || Ok((used_bytes(&cluster)? > 44 * MIB).then_some(())))?;
+            cluster.run("volume flatten vm --cancel")?;
+            waiting.join().unwrap()
+        })?;
+        std::thread::sleep(Duration::from_secs(3));
+        await_merge(&cluster, "vm")?;
+        let kept = used_bytes(&cluster)?.saturating_sub(32 * MIB);
+        cluster.finish().map(|()| kept)
     };
-    assert!(is_merged().unwrap(), "a merge stops half way");
+    assert!(room_kept().unwrap() < 8 * MIB, "its room stays taken");
 }
 
 /// Each block is alone in its object and layer. A directory of fixed size once ran out at 6%.

@@ -161,12 +161,12 @@ impl<'a, 'b> Planner<'a, 'b> {
         };
         let mut sets: Vec<_> = planner.copysets.all().filter(|&it| planner.is_up(it)).collect();
         sets.sort_by_cached_key(|&set| (planner.copysets.groups(set).len(), set.lot()));
-        planner.surplus = planner.choose_surplus(&sets);
         let fullness = |set: Copyset| set.drives().map(|it| planner.pan(it).fill(measure)).sum();
-        let kept = sets.into_iter().filter(|set| !planner.surplus.contains(set));
-        let mut kept: Vec<(f64, _)> = kept.map(|set| (fullness(set), set)).collect();
-        kept.sort_by(|a, b| a.0.total_cmp(&b.0));
-        planner.by_fullness = kept.into_iter().map(|(_, set)| set).collect();
+        let mut all: Vec<(f64, _)> = sets.iter().map(|&set| (fullness(set), set)).collect();
+        all.sort_by(|a, b| a.0.total_cmp(&b.0));
+        planner.by_fullness = all.into_iter().map(|(_, set)| set).collect();
+        planner.surplus = planner.choose_surplus(&sets);
+        planner.by_fullness.retain(|set| !planner.surplus.contains(set));
         planner
     }
 
@@ -183,21 +183,35 @@ impl<'a, 'b> Planner<'a, 'b> {
         }
     }
 
+    /// A group may be so large that it would overfill nearly any other copyset. So one is chosen only if
+    /// its largest group has somewhere to go, and that copyset is then kept.
     fn choose_surplus(&self, smallest_first: &[Copyset]) -> BTreeSet<Copyset> {
-        let mut given_up = BTreeMap::<DriveId, usize>::new();
-        let can_be_spared = |set: &Copyset| {
-            let has_spare = |drive| {
-                let kept = self.copysets.on(drive).len() - given_up.get(&drive).unwrap_or(&0);
-                kept > self.share_of_copysets(drive)
-            };
-            let all_have_spare = set.drives().all(has_spare);
-            if all_have_spare {
-                set.drives().for_each(|drive| *given_up.entry(drive).or_default() += 1);
-            }
-            all_have_spare
-        };
         let too_many = self.copysets.count().saturating_sub(self.copysets.most());
-        smallest_first.iter().copied().filter(can_be_spared).take(too_many).collect()
+        let mut given_up = BTreeMap::<DriveId, usize>::new();
+        let (mut surplus, mut kept) = (BTreeSet::new(), BTreeSet::new());
+        for &set in smallest_first {
+            let has_spare = |drive| {
+                let left = self.copysets.on(drive).len() - given_up.get(&drive).unwrap_or(&0);
+                left > self.share_of_copysets(drive)
+            };
+            if surplus.len() == too_many || kept.contains(&set) || !set.drives().all(has_spare) {
+                continue;
+            }
+            let sizes = self.copysets.groups(set).iter().map(|&it| self.round.scales.size(it));
+            let largest = sizes.fold(0.0, f64::max);
+            let takes_it = |to: &Copyset| {
+                *to != set
+                    && !surplus.contains(to)
+                    && to.without(set).all(|drive| can_take(self.pan(drive), largest))
+            };
+            let ways_out = self.destinations(set).filter(takes_it);
+            if let Some(to) = ways_out.max_by_key(|&to| self.copysets.groups(to).len()) {
+                set.drives().for_each(|drive| *given_up.entry(drive).or_default() += 1);
+                surplus.insert(set);
+                kept.insert(to);
+            }
+        }
+        surplus
     }
 
     fn pan(&self, drive: DriveId) -> &Pan<'a> {

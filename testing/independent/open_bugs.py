@@ -6,13 +6,10 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 OPEN_BUGS = {
     "early-destination": "a destination that started before its source gets EIO (G8)",
     "managers-restart-in-the-dark": "managers wait for dark drives that no group needs (Q9)",
-    "hung-witnesses": "a group drops a witness that hangs, and may then need an operator (L3)",
     "witness-named-again": "a group whose standbys pause in turn is left with no witness, or forgets a delta (D8)",
     "failed-drives-return": "drives that had failed return, and confirm an old map (B1, C4)",
-    "newer-records-return": "a second rebuild of the map does not bring back the commands that the first lacked (C1)",
     "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
-    "let-go-while-dark": "a returning drive erases the last good copy of a block (D8)",
-    "let-go-before-the-rot-is-seen": "the same (D8)",
+    "let-go-before-the-rot-is-seen": "a returning drive erases the last good copy of a block whose rot nobody has seen (D8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "old-receipt": "a gateway that was away for four epochs cannot prove a loss (D9)",
 }

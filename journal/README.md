@@ -118,6 +118,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [The balancer of a large cluster moved groups in circles](bug-balancer-moves-in-circles.md)
+- [A bare name over TCP entered the next volume of that name](bug-bare-name-enters-the-next-volume.md)
 - [A dirty bitmap changed its baseline](bug-bitmap-changes-its-baseline.md)
 - [Both counted copies were lost before their witness had its delta](bug-both-copies-are-lost-before-the-delta.md)
 - [Both sides of a live fork changed one volume](bug-both-sides-of-a-live-fork-change-one-volume.md)
@@ -133,6 +134,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
+- [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
 - [Failovers that fed themselves](bug-failovers-feed-themselves.md)
 - [One lost block kept a flattening from ending, and nothing could call it off](bug-flatten-never-ends.md)
 - [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
@@ -143,10 +145,13 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)
 - [A format changed, and its version did not](bug-format-changes-under-its-version.md)
 - [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
+- [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
 - [The gateway panicked when a flattening clone migrated](bug-gateway-panics-migrating-a-flattening-clone.md)
+- [A write that was given up left its half in a snapshot](bug-given-up-write-leaves-its-half.md)
 - [A group forgot that it had lost saved writes](bug-group-forgets-that-it-is-behind.md)
+- [Half of the servers needed an operator after a power cut](bug-half-of-the-servers-need-an-operator.md)
 - [A hung drive kept its server from restarting](bug-hung-drive-keeps-its-server-from-restarting.md)
 - [A hypervisor's huge name made `status` panic](bug-hypervisor-gives-a-huge-name.md)
 - [A hypervisor kept its permits for ever](bug-hypervisor-keeps-old-permits.md)
@@ -170,10 +175,12 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
+- [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)
 - [A gateway came back after a twin, and replayed old writes](bug-old-retained-writes-land-on-saved-data.md)
 - [One guest could take gibibytes of its gateway's memory](bug-one-guest-exhausts-gateway-memory.md)
+- [One server had to supply too much of another's rebuild](bug-one-server-supplies-too-much.md)
 - [One wrong read ended the journal](bug-one-wrong-read-ends-the-journal.md)
 - [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
@@ -183,6 +190,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
+- [Rebuilds were given more room than a drive had](bug-rebuilds-are-given-the-same-room.md)
 - [A retired rack counted as dark for ever](bug-removed-rack-counts-as-dark.md)
 - [A repeated transaction landed in two etcds](bug-repeated-transaction-lands-in-two-etcds.md)
 - [A resend that had no room held back its volume's trims](bug-resend-holds-back-trims.md)
@@ -198,6 +206,9 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [One guest's trims used up a full drive's reserve](bug-small-trims-use-up-the-reserve.md)
 - [A smaller replacement drive left groups on two copies](bug-smaller-replacement-drive.md)
 - [A snapshot held half a write](bug-snapshot-holds-half-a-write.md)
+- [Some waits were not named by status](bug-some-waits-go-unnamed.md)
+- [A hostile source took back a volume that had not been written, and a restart renewed an invitation](bug-source-takes-an-unwritten-volume-back.md)
+- [A sparse copy was begun and given up for ever](bug-sparse-copy-is-begun-for-ever.md)
 - [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)
 - [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
 - [A migration's stale source took the volume back](bug-stale-source-takes-the-volume-back.md)
@@ -217,6 +228,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Two dead servers of six stopped all writes](bug-two-of-six-servers-stop-all-writes.md)
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
+- [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)
 - [A gateway's restart reversed a vhost-user guest's overlapping writes](bug-vhost-restart-reorders-writes.md)
 - [A visitor stayed for as long as it liked](bug-visitor-stays-until-dismissed.md)
@@ -225,3 +237,4 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
 - [A witness that had limped stayed on probation for ever](bug-witness-never-ends-its-probation.md)
 - [A write overtook a refused one](bug-write-overtakes-a-refused-one.md)
+- [Zeros in shared memory passed for emptiness, and a missing note for a new guest](bug-zeros-pass-for-an-empty-memory.md)

@@ -44,7 +44,7 @@ impl Lane {
         if let Some(volume) = self.volumes.get_mut(&id)
             && (count > 0 || volume.remote_clients.is_some())
         {
-            volume.remote_clients = Some(count);
+            (volume.remote_clients, volume.remote_seen_at) = (Some(count), Some(self.cx.now));
         }
     }
 
@@ -52,6 +52,13 @@ impl Lane {
         let mut report = VolumeReport { step: self.owners_move(volume), ..volume.report() };
         report.clients += self.expected_guests(&volume.grant).count() as u32;
         report.clients += u32::from(volume.expects_remote_client());
+        let mut parked = self.parked.of(report.volume);
+        if report.state == VolumeState::Serving
+            && volume.is_starved()
+            && parked.any(|it| it.request.is_write())
+        {
+            report.state = VolumeState::ShortOfMemory;
+        }
         if volume.may_be_released() && !self.is_in_use(volume) {
             report.state = VolumeState::Released;
         }

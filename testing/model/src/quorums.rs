@@ -8,7 +8,6 @@
 //! drive has one vote. A move of a copy is no step, since it changes no vote: [`Rule::NoteElections`]
 //! shows what would happen if it did. Nor is a drive's failure, since any drive may seem to have failed at
 //! any step, and work at the next. One manager stands for the one that any two majorities of them share.
-//! [`splits`](crate::splits) has the changes to groups that wait for no quorum.
 
 use stateright::{Model, Property};
 

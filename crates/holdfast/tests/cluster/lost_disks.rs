@@ -77,15 +77,15 @@ fn a_spoilt_copy_does_not_vote(spoil: impl Fn(&mut Cluster, &Path) -> Result<()>
     cluster.cut_everything(1)?;
     spoil(&mut cluster, &drive)?;
     cluster.start(&cluster.names(|it| it.name != "server1")?)?;
-    let mut disk = eventually("the gateway", || {
-        // One drive of the three confirms no map, and the copies must not rely on that.
-        if cluster.status()?.problems.iter().any(|it| it.remedy.contains("holdfast map confirm")) {
-            cluster.run("map confirm")?;
+    // One drive of the three confirms no map, but the copies must not rely on that.
+    eventually("the map to be confirmed", || {
+        let problems = cluster.status()?.problems;
+        if problems.iter().any(|it| it.what.contains("have 33% of the votes")) {
+            shell::attempt(&mut cluster.command("map confirm"))?;
         }
-        connect(&uri).map(Some)
+        Ok(cluster.run("volume list").ok())
     })?;
-    expect_no_answers(&mut disk, 16)?;
-    drop(disk);
+    expect_no_answers(&mut eventually("the gateway", || connect(&uri).map(Some))?, 16)?;
 
     // One copy that has restarted cannot prove that it is not an old image, so it may take an
     // operator's word. Either way the newest data must be what comes back.

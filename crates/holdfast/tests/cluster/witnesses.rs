@@ -100,6 +100,12 @@ fn go_on_from_one_copy() -> Result<(Cluster, Client, Vec<u8>)> {
     data[..4096].copy_from_slice(&noise(2, 4096));
     cluster.wipe_drive(&cluster.process("server2")?.drives.remove(0))?;
     cluster.start(&["server2"])?;
+    // The two could return and confirm a copy of etcd, so only an operator may go on without them.
+    eventually("the dead drives to be given up", || {
+        cluster.run("map confirm")?;
+        let problems = cluster.status()?.problems;
+        Ok(problems.iter().all(|it| !it.remedy.contains("holdfast map confirm")).then_some(()))
+    })?;
     save(&mut disk, &data[..4096])?;
     let status = cluster.status()?;
     let blank = status.drives.iter().find(|it| it.server == "server2" && it.condition == "up");

@@ -47,6 +47,9 @@ pub struct Drive {
     /// From when the drive is known to be one of the cluster's until it fails.
     ownership: Option<Ownership>,
     stage: Stage,
+    /// What the drive finished after the lease had run out. It may have done so behind the back of
+    /// another server's recovery, so it counts only if the lease is renewed.
+    late: Vec<Completion>,
     /// Requests that the drive has not finished, oldest first.
     in_flight: VecDeque<(u64, Time)>,
     logged: Activity,
@@ -81,6 +84,7 @@ impl Drive {
             blocks,
             sync_method,
             stage,
+            late: Vec::new(),
             in_flight: VecDeque::new(),
             logged: Activity::default(),
         }
@@ -95,6 +99,7 @@ impl Drive {
             blocks: 0,
             sync_method: SyncMethod::default(),
             stage: Stage::Failed { id: None, reason },
+            late: Vec::new(),
             in_flight: VecDeque::new(),
             logged: Activity::default(),
         }
@@ -149,7 +154,14 @@ impl Drive {
             Some(ownership) => ownership.handle_completion(now, completion),
             None => Some(completion),
         };
-        let Some(completion) = of_stage else { return };
+        if self.lacks_lease(now) {
+            return self.late.extend(of_stage);
+        }
+        let late = std::mem::take(&mut self.late);
+        late.into_iter().chain(of_stage).for_each(|it| self.complete(now, it));
+    }
+
+    fn complete(&mut self, now: Time, completion: Completion) {
         match &mut self.stage {
             Stage::Recovering(recovery) => recovery.handle_completion(completion),
             Stage::Formatting(format) => format.handle_completion(completion),
@@ -168,6 +180,7 @@ impl Drive {
                 let me = config.id.server;
                 let ownership = self.ownership.get_or_insert(Ownership::new(me, shared.now));
                 if ownership.take_change_of_hands() {
+                    self.late.clear();
                     self.stage = recover(shared, config, self.blocks, self.sync_method);
                     return true;
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_drive::sim::{SimConfig, SimDrive};
-use holdfast_drive::{Drive, Operation, blocking};
+use holdfast_drive::{Drive, Operation, Request, blocking};
 use holdfast_replica::{Bay, Claims, Shard};
 use holdfast_store::OWNER_ADDRESS;
 use holdfast_wire::Node;
@@ -50,19 +50,39 @@ impl Rig {
         for _ in 0..turns {
             self.now = self.now + TURN;
             for &server in running {
-                let shard = &mut self.servers[server];
-                shard.advance(self.now);
-                let Some((bay, request)) = shard.poll_io() else { continue };
-                if matches!(request.operation, Operation::Write { block, .. } if block != OWNER_ADDRESS)
-                {
-                    self.writers.push(server);
-                    self.writers.dedup();
+                if let Some(request) = self.next_request(server) {
+                    self.carry_out(server, request);
                 }
-                self.device.submit(self.now, request);
-                let completion = blocking::wait(&mut self.device, &mut self.now).unwrap();
-                shard.handle_completion(self.now, bay, completion);
             }
         }
+    }
+
+    fn next_request(&mut self, server: usize) -> Option<Request> {
+        self.servers[server].advance(self.now);
+        self.servers[server].poll_io().map(|(_, request)| request)
+    }
+
+    fn carry_out(&mut self, server: usize, request: Request) {
+        if matches!(request.operation, Operation::Write { block, .. } if block != OWNER_ADDRESS) {
+            self.writers.push(server);
+            self.writers.dedup();
+        }
+        self.device.submit(self.now, request);
+        let completion = blocking::wait(&mut self.device, &mut self.now).unwrap();
+        self.servers[server].handle_completion(self.now, Bay(0), completion);
+    }
+
+    /// The first server restarts, and one of its requests is held up on the way to the device for
+    /// 15 s. Meanwhile these servers run.
+    fn held_up(after: usize, meanwhile: &[usize]) -> Option<Self> {
+        let mut rig = Self::in_use();
+        rig.servers[0] = started(0);
+        rig.run(&[0], after);
+        let request = rig.next_request(0).filter(|_| !rig.open()[0])?;
+        rig.run(meanwhile, 15 * TURNS_A_SECOND);
+        rig.carry_out(0, request);
+        rig.servers[0].advance(rig.now);
+        Some(rig)
     }
 
     fn open(&self) -> [bool; 2] {
@@ -183,4 +203,27 @@ fn an_idle_drive_that_hangs_is_reported() {
         while rig.servers[0].poll_io().is_some() {}
     }
     assert_eq!(rig.servers[0].report().drives[0].state, DriveState::Hung);
+}
+
+/// The other server's recovery has not seen its effect, so nobody must be told that it is saved.
+#[test]
+fn a_request_that_ends_after_its_lease_counts_only_if_the_lease_is_renewed() {
+    for after in 0..100 {
+        if let Some(rig) = Rig::held_up(after, &[1]) {
+            assert_eq!(rig.open(), [false, true], "held up after {after}");
+        }
+        if let Some(mut rig) = Rig::held_up(after, &[]) {
+            rig.run(&[0], 3 * TURNS_A_SECOND);
+            assert_eq!(rig.open(), [true, false], "held up after {after}");
+        }
+    }
+}
+
+/// To the second server, the first looks just like one that has died.
+#[test]
+#[should_panic(expected = "it lands in the other server's store")]
+fn known_bug_a_write_that_is_held_up_outlasts_its_lease() {
+    for rig in (0..100).filter_map(|after| Rig::held_up(after, &[1])) {
+        assert_eq!(rig.writers, [0, 1], "it lands in the other server's store");
+    }
 }

@@ -173,16 +173,21 @@ fn two_servers_under_one_name_are_named_and_neither_passes_for_a_replacement() {
     world.run(1);
     hear_twin(&mut world);
     assert!(is_named(&world));
-    let drives = world.managers[0].core.status(world.now).drives;
-    assert!(drives.iter().all(|it| it.condition != DriveCondition::Replaced));
+    world.servers[0].up = false;
+    for _ in 0..7 {
+        let drives = world.managers[0].core.status(world.now).drives;
+        assert!(drives.iter().all(|it| it.condition != DriveCondition::Replaced));
+        world.run(1);
+        hear_twin(&mut world);
+    }
+    world.servers[0].up = true;
     world.run(35);
     assert!(!is_named(&world));
 }
 
-/// The first machine reports again a moment later, but its drive has been written off by then.
+/// The first machine reports again a moment later.
 #[test]
-#[should_panic(expected = "a drive that works is written off")]
-fn known_bug_a_twin_servers_first_report_passes_for_a_replacement() {
+fn a_twin_servers_first_report_does_not_pass_for_a_replacement() {
     let mut world = World::healthy(4, 4, 1);
     world.script.slow_catch_up = true;
     let mut twin = Server::new(0, 0, 1);

@@ -194,7 +194,7 @@ fn of_relays_and_pings() {
         try_every_field(|it| {
             let permit = it.permits.iter().find(|it| it.permit.right == Right::Visit);
             let (id, permit) = (
-                QuestionId { volume: it.shared, start: 1, number: 1, joined: None },
+                QuestionId { volume: it.shared, start: 1, number: 1, joined: Some(1) },
                 permit.cloned().map(Box::new),
             );
             let relay = Relay { peer: lane_of(HONEST), id, body: body.clone(), permit };
@@ -207,26 +207,62 @@ fn of_relays_and_pings() {
     }
 }
 
+/// It owns a volume, and answers the questions of a guest on the honest gateway.
+#[test]
+fn of_an_owners_answers() {
+    for has_data in [true, false] {
+        let mut it = Intruder::new();
+        it.order(api::Request::Invite { name: "own".into(), gateway: Some(HONEST.into()) });
+        let own = it.own_permit();
+        it.cluster.lane.connect(MIGRANT, own.permit.volume, Origin::Local(GuestId(2))).unwrap();
+        try_every_field_of(it, |it| {
+            while let Some(completion) = it.cluster.lane.poll_completion() {
+                assert_eq!(completion.client, MIGRANT);
+                it.asked = None;
+            }
+            if it.asked.is_none() {
+                let request = match has_data {
+                    true => guest::Request::Read { offset: 0, length: 512 },
+                    false => guest::Request::Status { offset: 0, length: 1024 },
+                };
+                it.cluster.lane.submit(it.cluster.now, MIGRANT, 0, request);
+                it.take(Step::Wait { millis: 0 });
+            }
+            let bytes = Bytes::from(vec![1; 512]);
+            let body = Body::Answer(match has_data {
+                true => relay::Answer::Data { checksum: it.cluster.key.of_bytes(&bytes), bytes },
+                false => relay::Answer::Spans(vec![(512, true), (512, false)]),
+            });
+            let (id, permit) = (it.asked.expect("it is asked"), Some(Box::new(own.clone())));
+            (it.endpoint(0), Message::Relay(Relay { peer: lane_of(HONEST), id, body, permit }))
+        });
+    }
+}
+
 #[test]
 fn of_what_managers_are_told() {
     try_every_field(|it| {
         let (nonce, gateway) = (it.cluster.etcd.revision, gateway_info(HOSTILE));
         (MANAGER, Message::ToManager(ToManager::StartLane { nonce, gateway, receipt: it.receipt }))
     });
-    let to = lane_of(HOSTILE).gateway;
+    let [to, visitor] = [HOSTILE, HONEST].map(|name| lane_of(name).gateway);
     for step in [
         Move::Ask(Handover { to, reason: Reason::Arrival, asker: Some(Asker(1)) }),
+        Move::Present,
         Move::NewWriter(1),
         Move::RemoteClients(true),
-        Move::Dismiss { gateway: to, since: 2 },
-        Move::Extend { gateway: to, since: 2, extensions: 1 },
+        Move::Dismiss { gateway: visitor, since: 2 },
+        Move::Extend { gateway: visitor, since: 2, extensions: 1 },
     ] {
         of_a_report_with(step);
     }
 }
 
+/// It visits the honest gateway's volume, and that gateway visits its own.
 fn of_a_report_with(step: Move) {
-    try_every_field(|it| {
+    let mut it = Intruder::new();
+    it.order(api::Request::Invite { name: "own".into(), gateway: Some(HONEST.into()) });
+    try_every_field_of(it, |it| {
         let own = it.own_permit().permit.volume;
         let report = |volume| VolumeReport {
             volume,
@@ -236,7 +272,7 @@ fn of_a_report_with(step: Move) {
             clients: 1,
             vacated_below: LayerId(0),
             parents: Parents::Copied(Default::default()),
-            visits_serial: 2,
+            visits_serial: it.serials.get(&volume).copied().unwrap_or(0),
             step: Some(step),
         };
         let (commit_p99, stalled_for) = (Some(Duration::ZERO), Some(Duration::ZERO));

@@ -97,6 +97,8 @@ struct Intruder {
     receipt: Option<MapReceipt>,
     /// All that it was ever given.
     permits: Vec<Signed>,
+    /// Of the visits in its latest grants.
+    serials: BTreeMap<VolumeId, u64>,
     opened: Option<(StreamId, Epoch)>,
     written: HashMap<StreamId, u64>,
     durable: HashMap<StreamId, u64>,
@@ -148,6 +150,7 @@ impl Intruder {
             opened,
             written,
             durable,
+            serials: BTreeMap::new(),
             closures: HashMap::new(),
             asked,
             challenge,
@@ -313,8 +316,10 @@ impl Intruder {
     fn listen(&mut self) {
         for message in self.cluster.outside.drain(..) {
             match message {
-                Message::FromManager(FromManager::Grants { receipt, permits, .. }) => {
+                Message::FromManager(FromManager::Grants { receipt, grants, permits, .. }) => {
                     self.receipt = Some(receipt);
+                    self.serials =
+                        grants.iter().map(|it| (it.volume.id, it.visits.serial)).collect();
                     for (_, permit) in permits {
                         // Each list of grants brings the same rights again, under a later version.
                         let right = |it: &Signed| Permit { map_version: None, ..it.permit.clone() };

@@ -1,11 +1,11 @@
 # A destination that starts before its source is refused
 
-Promise O4. **It is still open,** and `known_bug_a_destination_that_starts_before_its_source_is_refused` shows it. It came with
-[the fix for a stale source](bug-stale-source-takes-the-volume-back.md).
+Promise O4. It came with [the fix for a stale source](bug-stale-source-takes-the-volume-back.md). It is [fixed for the command in our guide](#the-fix-for-a-port-in-the-command-line).
+**It is still open for `-incoming defer`** and the like, where no fix is possible, and `known_bug_a_destination_that_starts_before_its_source_is_refused` shows that.
 
 **How it shows.** A QEMU is started with `-incoming`. Its source opens the disk only afterwards, writes, and migrates. The guest then gets `EIO`.
 
-**Why the gateways cannot mend it.** Take two stories.
+**Why requests alone cannot mend it.** Take two stories.
 
 | | The destination opens the disk, and then | Its first write must |
 |---|---|---|
@@ -16,17 +16,39 @@ They differ only in when the guest arrives, and QEMU sends an NBD server nothing
 from the same command lines, in the same order. The lane's tests show this: the one above and `a_guest_that_has_only_read_is_refused_once_a_later_one_has_written`
 give the lane the same inputs, and demand opposite answers. One of the two must lose. An error in story 1 costs a restart, and a success in story 2 can ruin a file system.
 
+We checked the premise with QEMU 10.0 behind a proxy that counted what it sent. It sent nothing between its start and four seconds after the guest's arrival, with `tcp:` or `defer`,
+running or paused. Waiting does not help either: in both stories the other QEMU may then stay idle for ever, or end. And with `-incoming defer` the two stories have the same command
+lines, addresses and operator's commands, so nothing that those carry can tell them apart.
+
 **What we looked at.** None of these was built, since each falls to a counter-example.
 
 | Option | Why not |
 |---|---|
 | Date a destination from its first request | QEMU reads the first sector as it starts, long before the guest arrives. And a guest need not touch a disk after arriving. |
 | The first guest of an attachment overtakes nobody, since there was no earlier source | A guest that is restored from a file needs no source, so this admits story 2. |
-| Date it anew while it still listens for its migration | That would be sound. But the gateway's user may not see which sockets a QEMU has, and the port alone could be the next destination's. |
+| Date it from the start of its vhost-user rings, or from a read by a second, dummy disk | Both come when the guest first runs. It can arrive paused, before the other QEMU writes. |
 | Date it when its gateway next hears from the managers, to cover the lag | A gateway that is cut off could hear only after story 2 has run its course. |
 | Put the order in the [full name](../docs/design/gateway.md#full-names) | The name is fixed when the destination starts, before anybody knows which story this is. |
 
-A fix needs word from QEMU that the guest has arrived, such as an event from its monitor, which the gateway does not have. libvirt always starts the source first.
+A full fix needs QEMU's monitor. That would let the gateway run any command as QEMU's user, and libvirt, which keeps it, always starts the source first anyway.
+
+## The fix for a port in the command line
+
+With `-incoming tcp:HOST:PORT` the stories do differ in something that any user can see. QEMU listens on that port until the guest has arrived, and no longer. So when a gateway
+hears of a writer that would overtake a destination, it looks at `/proc/PID/net/tcp`. If the port is listened on, and has no connection, the destination remembers nothing of the disk, and
+takes that writer's date.
+
+The kernel does not say whose the listener is, which is why we first rejected this. The gateway therefore believes it only if it belongs to the destination's user, and no other process has
+an `-incoming` that could have led to that port. In any doubt the destination is refused, as before. It would be misled if some other program of that user took the port over.
+
+Two destinations can wait for the same source, and the guest can pass through both. With one date, neither would overtake the other. So one that has waited counts as one later when it writes.
+
+The destination is still refused if its gateway hears of the writer only after the migration has begun, as when it was down or cut off, or in the instant before QEMU listens.
+
+**Tests.** `migration::a_destination_may_start_before_its_source` moves a guest through three real QEMUs that were started in reverse order, and then continues the middle one.
+`identity::a_destination_that_is_seen_to_wait…` catches `waiting-destination-overtaken` and `waiting-destinations-tie`, and `a_destination_that_has_waited_is_overtaken…` catches `waits-for-ever`.
+
+**The cost.** One more flag in a guest's note. A lane reads the list of sockets and of processes once for each destination that it would otherwise refuse.
 
 ## A second way in, which is mended
 

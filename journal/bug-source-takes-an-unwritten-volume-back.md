@@ -52,6 +52,14 @@ time is not counted either.
 
 `an_invitation_runs_out_after_a_day_of_writes…` now grants the extensions that the owner asks for.
 
+## The review
+
+A reviewer attacked it with tests of the lane. A TCP destination could not be robbed, and the changed test is as strict. Two honest sources were refused that used to go on.
+
+- One whose gateway cannot see its process, as from a container, gave the volume up at a lost connection. It now waits ten minutes, like a TCP client's.
+- After a handover that came to nothing, a tool that merely opens the volume at the destination ends the source's right to it. We keep that, since the tool may have relied on what it read.
+  `holdfast volume uri` for the source's host, before its guest goes on, restores the right.
+
 ## The cost
 
 Wire protocol 15 and map format 10. One change in etcd every ten minutes for each invitation. A restart or a handover takes up to 15 minutes from an invitation,

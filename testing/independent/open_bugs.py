@@ -4,7 +4,7 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 """
 
 OPEN_BUGS = {
-    "early-destination": "a destination that started before its source gets EIO (G8)",
+    "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
     "managers-restart-in-the-dark": "managers wait for dark drives that no group needs (Q9)",
     "hung-witnesses": "a group drops a witness that hangs, and may then need an operator (L3)",
     "witness-named-again": "a group whose standbys pause in turn is left with no witness, or forgets a delta (D8)",

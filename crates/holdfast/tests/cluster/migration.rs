@@ -1,6 +1,9 @@
 //! Volumes and guests that move between two gateways.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -9,7 +12,7 @@ use anyhow::{Result, ensure};
 use holdfast_campaign::guests::migrations::{self, Plan, Trouble};
 use holdfast_campaign::guests::{Frontend, Image, Machine};
 use holdfast_campaign::shell::{self, Cleanup, Running};
-use holdfast_campaign::{Cluster, eventually};
+use holdfast_campaign::{Cluster, PATIENCE, eventually};
 use holdfast_nbd::client::Client;
 
 use crate::support::{
@@ -86,6 +89,96 @@ fn neither_a_second_guest_nor_a_tool_takes_the_volume_from_a_guest() -> Result<(
 
     drop((first, second));
     boot("gateway2")?.run(write)?;
+    cluster.finish()
+}
+
+/// A QEMU with no guest in it, whose disk is used through its monitor.
+struct Shell {
+    monitor: UnixStream,
+    _process: Running,
+}
+
+impl Shell {
+    fn start(cluster: &Cluster, gateway: usize, more: &str) -> Result<Self> {
+        let disk = cluster.run(&format!("volume qemu-args disk --gateway gateway{gateway}"))?;
+        let folder = tempfile::tempdir_in("/tmp")?;
+        let path = folder.path().join("monitor");
+        // As a user of its own, so that other tests' destinations cast no doubt on its port.
+        let (user, rights) = (1_000_000 + std::process::id(), "+dac_override,+net_bind_service");
+        let line = format!(
+            "--reuid {user} --inh-caps {rights} --ambient-caps {rights} --pdeathsig KILL \
+             qemu-system-x86_64 -nodefaults -display none -m 32 -monitor unix:{},server,nowait {disk} {more}",
+            path.display()
+        );
+        let _process = Running::start(Command::new("setpriv").args(line.split_whitespace()))?;
+        let monitor = eventually("QEMU to start", || Ok(UnixStream::connect(&path).ok()))?;
+        monitor.set_read_timeout(Some(PATIENCE))?;
+        let mut shell = Self { monitor, _process };
+        shell.hear().map(|_| shell)
+    }
+
+    fn hear(&mut self) -> Result<String> {
+        let (mut said, mut byte) = (Vec::new(), [0]);
+        while !said.ends_with(b"(qemu) ") {
+            self.monitor.read_exact(&mut byte)?;
+            said.extend(byte);
+        }
+        Ok(String::from_utf8_lossy(&said).into_owned())
+    }
+
+    fn say(&mut self, command: &str) -> Result<String> {
+        writeln!(self.monitor, "{command}")?;
+        self.hear()
+    }
+
+    fn fill(&mut self, byte: u8) -> Result<()> {
+        self.say(&format!("qemu-io -d vda/virtio-backend \"write -f -P {byte} 0 4k\"")).map(drop)
+    }
+}
+
+/// Two destinations are started first. The guest passes through one without writing.
+#[test]
+fn a_destination_may_start_before_its_source() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let cluster = Cluster::up(spec_with("--gateways 3"))?;
+    cluster.volume("disk", "--size 1M")?;
+    // No other program of the suite uses these ports, not even for a moment.
+    let ports = (0..300).map(|it| 700 + (std::process::id() + it) % 300);
+    let mut free = ports.filter(|it| TcpListener::bind(format!("127.0.0.1:{it}")).is_ok());
+    let [middle, last] = [(); 2].map(|()| format!("tcp:127.0.0.1:{}", free.next().unwrap()));
+    let mut third = Shell::start(&cluster, 3, &format!("-incoming {last}"))?;
+    let mut second = Shell::start(&cluster, 2, &format!("-incoming {middle}"))?;
+    let catch_up = || {
+        eventually("the visitors to hear of everything", || {
+            // Reports come each second, so the owner's news is in by the second look.
+            let is_ready = |_| {
+                std::thread::sleep(Duration::from_secs(1));
+                let visitors = json(&cluster, "volume show disk").map(|it| it["visitors"].clone());
+                visitors.is_ok_and(|it| it[0]["ready"] == true && it[1]["ready"] == true)
+            };
+            Ok((0..2).all(is_ready).then_some(()))
+        })
+    };
+    catch_up()?;
+    let mut first = Shell::start(&cluster, 1, "")?;
+    first.fill(1)?;
+    catch_up()?;
+    let migrate = |from: &mut Shell, address: &str, to: &mut Shell| {
+        from.say(&format!("migrate {address}"))?;
+        eventually("the guest to arrive", || {
+            Ok(to.say("info status")?.contains("running").then_some(()))
+        })
+    };
+    migrate(&mut first, &middle, &mut second)?;
+    migrate(&mut second, &last, &mut third)?;
+    third.fill(3)?;
+    expect_at(&mut open_at(&cluster, 3)?, 0, &[3; BLOCK])?;
+    second.say("cont")?;
+    second.fill(2)?;
+    expect_at(&mut open_at(&cluster, 3)?, 0, &[3; BLOCK])?;
+    drop((first, second, third));
     cluster.finish()
 }
 

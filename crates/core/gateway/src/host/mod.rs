@@ -58,6 +58,9 @@ pub trait Host: Send {
 
     /// Whether the guest's command line names a socket of this volume.
     fn was_started_with(&self, guest: GuestId, name: &str) -> io::Result<bool>;
+
+    /// Whether it is a migration's destination that no guest has reached yet. False when in doubt.
+    fn awaits_migration(&self, guest: GuestId) -> bool;
 }
 
 /// What a guest's process is.
@@ -124,6 +127,8 @@ pub struct Resident {
     pub has_hung_up: bool,
     /// It counts as having hung up, but nobody saw it go. So it may yet come back for the same disk.
     pub may_return: bool,
+    /// Its guest had yet to arrive when a later one wrote, and `joined` is now that one's.
+    pub has_waited: bool,
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

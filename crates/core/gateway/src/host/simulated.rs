@@ -26,6 +26,7 @@ struct Machine {
     lost_regions: BTreeSet<VolumeId>,
     ended: BTreeSet<GuestId>,
     programs: BTreeMap<GuestId, Program>,
+    awaiting: BTreeSet<GuestId>,
     hot_plugged: BTreeSet<GuestId>,
     started_at: BTreeMap<GuestId, Duration>,
     is_blind: bool,
@@ -95,6 +96,12 @@ impl SimulatedHost {
     /// A guest otherwise has its disks from its start.
     pub fn set_hot_plugged(&self, guest: GuestId) {
         self.machine().hot_plugged.insert(guest);
+    }
+
+    /// It is otherwise not known whether a destination's guest has arrived.
+    pub fn set_awaiting(&self, guest: GuestId, awaits: bool) {
+        let awaiting = &mut self.machine().awaiting;
+        _ = if awaits { awaiting.insert(guest) } else { awaiting.remove(&guest) };
     }
 
     /// A guest otherwise started with its machine.
@@ -200,6 +207,10 @@ impl Host for SimulatedHost {
         let machine = self.machine();
         let program = machine.programs.get(&guest).copied().unwrap_or(Program::IncomingQemu);
         if machine.is_blind { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(program) }
+    }
+
+    fn awaits_migration(&self, guest: GuestId) -> bool {
+        self.machine().awaiting.contains(&guest)
     }
 
     fn was_started_with(&self, guest: GuestId, _: &str) -> io::Result<bool> {

@@ -21,7 +21,7 @@ pub struct Client {
     pub volume: VolumeId,
     origin: Origin,
     barred: bool,
-    /// The date of the volume's visits when its guest opened the volume.
+    /// The date of the volume's visits when its guest opened the volume. See [`Lane::joined`].
     joined: u64,
     has_written: bool,
     pub state: ClientState,
@@ -224,6 +224,19 @@ impl Lane {
     /// The caller must unpark the volume, which drops the client's parked requests.
     fn remove_client(&mut self, id: ClientId) -> Option<VolumeId> {
         let Client { volume, origin, state, barred, .. } = self.clients.remove(&id)?;
+        let is_nameless = match origin {
+            Origin::Remote => true,
+            Origin::Local(guest) => {
+                self.cx.host.is_running(guest)
+                    && self.cx.host.program(guest).is_ok_and(|it| it == Program::Unseen)
+            }
+        };
+        if is_nameless
+            && !barred
+            && let Some(volume) = self.volumes.get_mut(&volume)
+        {
+            volume.nameless_left_at = Some(self.cx.now);
+        }
         // A group's fence can come before the managers' news.
         let has_failed = self.volumes.get(&volume).is_some_and(Volume::has_failed);
         match origin {
@@ -376,18 +389,31 @@ impl Lane {
         });
     }
 
+    /// The note of a destination that has waited for its guest has a later date than its clients.
+    fn joined(&self, client: Client) -> u64 {
+        let Origin::Local(guest) = client.origin else { return client.joined };
+        self.residents.get((client.volume, guest)).map_or(client.joined, |note| note.joined)
+    }
+
     fn note_first_write(&mut self, id: ClientId) {
         let client = self.clients.get_mut(&id).expect("its request is starting");
-        let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
         client.has_written = true;
-        volume.newest_writer = volume.newest_writer.max(client.joined);
-        self.cx.has_news |= !volume.grant.visits.visitors.is_empty();
+        let client = *client;
         if let Origin::Local(guest) = client.origin {
-            self.residents.amend(&mut self.cx, (client.volume, guest), |it| it.has_written = true);
+            self.residents.amend(&mut self.cx, (client.volume, guest), |it| {
+                // Others may have waited for the same source, and must count as earlier.
+                it.joined += u64::from(std::mem::take(&mut it.has_waited));
+                it.has_written = true;
+            });
         }
+        let joined = self.joined(client);
+        let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
+        volume.newest_writer = volume.newest_writer.max(joined);
+        self.cx.has_news |= !volume.grant.visits.visitors.is_empty();
     }
 
     fn route_visiting(&mut self, client: Client, waiting: Waiting) {
+        let joined = self.joined(client);
         let visit = self.visits.get_mut(&client.volume).expect("or the client would have ended");
         let me = visit.grant.visits.visitor(self.cx.config.id.gateway);
         let may_read = client.state.reads_through_owner() && me.is_some_and(|it| it.is_invited);
@@ -402,8 +428,7 @@ impl Lane {
             self.park(client.volume, waiting);
         } else {
             let is_arriving = client.state == ClientState::New(Reason::Arrival);
-            let joined =
-                (is_arriving && waiting.request != Request::Flush).then_some(client.joined);
+            let joined = (is_arriving && waiting.request != Request::Flush).then_some(joined);
             visit.submit(&mut self.cx, waiting, joined);
         }
     }
@@ -427,7 +452,8 @@ impl Lane {
 
     /// Brings a client's state up to date with its volume's grant.
     fn review(&mut self, id: ClientId) {
-        let Client { volume, origin, state, joined, .. } = self.clients[&id];
+        let Client { volume, origin, state, .. } = self.clients[&id];
+        let joined = self.joined(self.clients[&id]);
         let Some(Grant { visits, visiting, generation, volume: spec, .. }) = self.grant_of(volume)
         else {
             return;

@@ -86,7 +86,7 @@ impl Lane {
         let Context { host, now, config, .. } = &self.cx;
         let term = Some(volume.grant.visits.terms.current);
         let reconnects = |guest| host.program(guest).map_or(true, Program::reconnects);
-        volume.remote_seen_at.is_some_and(|at| *now - at < config.timing.visit)
+        volume.nameless_left_at.is_some_and(|at| *now - at < config.timing.visit)
             || (self.residents.hung_up(volume.spec().id))
                 .any(|it| it.term == term && host.is_running(it.guest) && reconnects(it.guest))
     }

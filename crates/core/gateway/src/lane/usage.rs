@@ -44,7 +44,7 @@ impl Lane {
         if let Some(volume) = self.volumes.get_mut(&id)
             && (count > 0 || volume.remote_clients.is_some())
         {
-            (volume.remote_clients, volume.remote_seen_at) = (Some(count), Some(self.cx.now));
+            volume.remote_clients = Some(count);
         }
     }
 

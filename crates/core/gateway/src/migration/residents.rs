@@ -49,6 +49,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
         has_written: false,
         has_hung_up: false,
         may_return: false,
+        has_waited: false,
     }
 }
 
@@ -116,6 +117,24 @@ impl Residents {
         let all = self.notes(grant.volume.id).map(|note| note.resident);
         let writers = all.filter(|it| it.has_written && is_current(cx, grant, it));
         writers.map(|it| it.joined).max().unwrap_or(0)
+    }
+
+    pub fn get(&self, key: (VolumeId, GuestId)) -> Option<Resident> {
+        self.0.get(&key).map(|note| note.resident)
+    }
+
+    /// A destination that is still empty remembers nothing of the disk, so no writer has overtaken it.
+    pub fn excuse_waiting(&mut self, cx: &mut Context, grant: &Grant) {
+        let joined = grant.visits.newest_writer;
+        let is_behind = |it: &Resident| it.term.is_none() && it.joined < joined;
+        let behind = self.open(cx, grant).filter(|note| is_behind(&note.resident));
+        for Note { resident, presence } in behind.copied().collect::<Vec<_>>() {
+            let key = (resident.volume, resident.guest);
+            if cx.host.awaits_migration(resident.guest) {
+                self.amend(cx, key, |it| (it.joined, it.has_waited) = (joined, true));
+                self.0.entry(key).and_modify(|note| note.presence = presence);
+            }
+        }
     }
 
     /// Notes a guest that is connecting. Returns `None` if it must be given nothing but errors.

@@ -419,7 +419,46 @@ fn one_unseen_process_does_not_hang_up_for_another() {
     }
 }
 
-/// The destination has not run yet, and so is not out of date. But it looks like one that has.
+#[test]
+fn a_destination_that_is_seen_to_wait_is_not_overtaken_by_its_source() {
+    for restarts in [false, true] {
+        let mut rig = with_arrival(Origin::Local(NEWCOMER));
+        rig.host.set_awaiting(NEWCOMER, true);
+        if restarts {
+            rig.kill();
+        }
+        hear_of_a_later_writer(&mut rig);
+        let source = rig.grant.as_ref().unwrap().visits.newest_writer;
+        assert_eq!(rig.lane.report().volumes[0].clients, 1);
+        rig.host.set_awaiting(NEWCOMER, false);
+        if restarts {
+            rig.kill();
+            rig.settle();
+            rig.lane.connect(CLIENT, VOLUME, Origin::Local(NEWCOMER)).unwrap();
+        }
+        let tag = rig.begin(write(0, 1));
+        assert!(matches!(step(&rig), Some(Move::Ask(_))), "a rightful guest gets errors");
+        hand_over(&mut rig, HERE);
+        rig.save();
+        assert_eq!(rig.answer(tag), DONE);
+        // Another destination that waited for the same source is now out of date.
+        ask_for_volume(&mut rig, Reason::Arrival);
+        assert_eq!(step(&rig), Some(Move::NewWriter(source + 1)));
+    }
+}
+
+#[test]
+fn a_destination_that_has_waited_is_overtaken_once_its_guest_has_arrived() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    for awaits in [true, false] {
+        rig.host.set_awaiting(NEWCOMER, awaits);
+        hear_of_a_later_writer(&mut rig);
+    }
+    assert_eq!(rig.ask(write(0, 1)), SUPERSEDED);
+}
+
+/// The destination has not run yet, and so is not out of date. But with `-incoming defer` it looks
+/// like one that has.
 #[test]
 #[should_panic(expected = "a rightful guest gets errors")]
 fn known_bug_a_destination_that_starts_before_its_source_is_refused() {

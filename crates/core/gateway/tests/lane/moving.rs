@@ -223,8 +223,9 @@ fn the_last_owner_has_the_volume_back_only_if_no_guest_has_had_it() {
 /// A destination is waiting, and would keep the volume from it.
 #[test]
 fn a_source_that_has_only_lost_its_connection_keeps_the_volume() {
-    for origin in [Origin::Local(GuestId(78)), Origin::Remote] {
+    for origin in [Origin::Local(GuestId(78)), Origin::Local(GuestId(0)), Origin::Remote] {
         let mut rig = Rig::new();
+        rig.host.set_program(GuestId(0), Program::Unseen);
         rig.lane.disconnect(CLIENT);
         rig.host.end_guest(GUEST);
         rig.lane.connect(CLIENT, VOLUME, origin).unwrap();

@@ -49,7 +49,7 @@ pub fn may_be_running(guest: GuestId) -> bool {
 }
 
 /// It is empty if the process has ended, or is hidden from the gateway.
-fn read_proc(pid: u64, file: &str) -> io::Result<String> {
+pub fn read_proc(pid: u64, file: &str) -> io::Result<String> {
     let is_unseen = |it| matches!(it, Errno::NOENT | Errno::SRCH | Errno::ACCESS | Errno::PERM);
     match fs::read(format!("/proc/{pid}/{file}")) {
         Err(error) if Errno::from_io_error(&error).is_some_and(is_unseen) => Ok(String::new()),

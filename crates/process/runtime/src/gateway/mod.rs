@@ -4,6 +4,7 @@
 //! Invariant: a guest's request is read, sent on and answered by one lane, which takes no lock
 //! to do so. Lanes share only the directory of sockets, when volumes come and go.
 
+mod arrival;
 mod connection;
 mod descriptors;
 mod directory;

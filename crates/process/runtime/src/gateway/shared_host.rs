@@ -61,16 +61,16 @@ fn bar_line(guest: GuestId, name: &str) -> String {
 fn resident_line(resident: Resident) -> String {
     let Resident { volume, guest, name, snapshot, tenure, joined, generation, .. } = resident;
     let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
-    let Resident { has_written, has_hung_up, may_return, .. } = resident;
+    let Resident { has_written, has_hung_up, may_return, has_waited, .. } = resident;
     let (guest, volume, name) = (guest.0, volume.0, name.as_str());
     format!(
         "{guest}.{volume}.{snapshot}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
-         {has_hung_up}.{may_return}.{name}.resident"
+         {has_hung_up}.{may_return}.{has_waited}.{name}.resident"
     )
 }
 
 fn resident_in(line: &str) -> Option<Resident> {
-    let mut parts = line.strip_suffix(".resident")?.splitn(11, '.');
+    let mut parts = line.strip_suffix(".resident")?.splitn(12, '.');
     let mut number = || parts.next()?.parse().ok();
     Some(Resident {
         guest: GuestId(number()?),
@@ -83,6 +83,7 @@ fn resident_in(line: &str) -> Option<Resident> {
         has_written: parts.next()?.parse().ok()?,
         has_hung_up: parts.next()?.parse().ok()?,
         may_return: parts.next()?.parse().ok()?,
+        has_waited: parts.next()?.parse().ok()?,
         name: Name::new(parts.next()?),
     })
 }
@@ -266,6 +267,10 @@ impl Host for SharedHost {
     fn was_started_with(&self, guest: GuestId, name: &str) -> io::Result<bool> {
         guest_process::was_started_with(guest, name)
     }
+
+    fn awaits_migration(&self, guest: GuestId) -> bool {
+        super::arrival::is_awaited(guest)
+    }
 }
 
 #[cfg(test)]
@@ -298,6 +303,7 @@ mod tests {
             has_written: false,
             has_hung_up: false,
             may_return: true,
+            has_waited: false,
         };
         assert_eq!(resident_in(&resident_line(new)), Some(new));
         let resident = Resident { term: Some(9), has_written: true, has_hung_up: true, ..new };
@@ -373,7 +379,8 @@ mod tests {
     #[test]
     fn no_note_or_bar_can_be_lost_unless_the_whole_memory_is() {
         let guest = guest_process::at_far_end(UnixStream::pair().unwrap().0).unwrap();
-        let note = resident_in(&format!("{}.3.0.1.0.1.1.true.false.false.db.resident", guest.0));
+        let note =
+            resident_in(&format!("{}.3.0.1.0.1.1.true.false.false.false.db.resident", guest.0));
         for way in 0.. {
             let root = tempfile::tempdir().unwrap();
             let start = || SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();

@@ -173,10 +173,12 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
+- [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)
 - [A gateway came back after a twin, and replayed old writes](bug-old-retained-writes-land-on-saved-data.md)
 - [One guest could take gibibytes of its gateway's memory](bug-one-guest-exhausts-gateway-memory.md)
+- [One server had to supply too much of another's rebuild](bug-one-server-supplies-too-much.md)
 - [One wrong read ended the journal](bug-one-wrong-read-ends-the-journal.md)
 - [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
@@ -186,6 +188,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
+- [Rebuilds were given more room than a drive had](bug-rebuilds-are-given-the-same-room.md)
 - [A retired rack counted as dark for ever](bug-removed-rack-counts-as-dark.md)
 - [A repeated transaction landed in two etcds](bug-repeated-transaction-lands-in-two-etcds.md)
 - [A resend that had no room held back its volume's trims](bug-resend-holds-back-trims.md)
@@ -201,7 +204,9 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [One guest's trims used up a full drive's reserve](bug-small-trims-use-up-the-reserve.md)
 - [A smaller replacement drive left groups on two copies](bug-smaller-replacement-drive.md)
 - [A snapshot held half a write](bug-snapshot-holds-half-a-write.md)
+- [Some waits were not named by status](bug-some-waits-go-unnamed.md)
 - [A hostile source took back a volume that had not been written, and a restart renewed an invitation](bug-source-takes-an-unwritten-volume-back.md)
+- [A sparse copy was begun and given up for ever](bug-sparse-copy-is-begun-for-ever.md)
 - [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)
 - [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
 - [A migration's stale source took the volume back](bug-stale-source-takes-the-volume-back.md)
@@ -218,6 +223,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Trimming a whole volume could leave its drives full for good](bug-trim-on-full-drives.md)
 - [A volume that once had a snapshot never gave its space back](bug-trim-refused-on-full-drive.md)
 - [`trust-survivor` passed a group over, and a left-alone drive was given a role](bug-trust-survivor-passes-over-a-group.md)
+- [A twin server's first report passed for a replacement](bug-twin-server-passes-for-a-replacement.md)
 - [Two dead servers of six stopped all writes](bug-two-of-six-servers-stop-all-writes.md)
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)

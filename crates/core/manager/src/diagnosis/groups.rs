@@ -36,6 +36,7 @@ enum Verdict {
     WaitingForRoom,
     CatchingUp,
     KeepsOldCopy,
+    WaitsForLimper,
     OnProbation,
     Excused,
     Unsettled,
@@ -145,6 +146,8 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
         Verdict::CatchingUp
     } else if group.drives().any(|drive| erasure::is_kept_for_lost_blocks(view, group, drive)) {
         Verdict::KeepsOldCopy
+    } else if group.on_probation.is_some_and(|drive| group.awaits(drive)) {
+        Verdict::WaitsForLimper
     } else if group.on_probation.is_some() {
         Verdict::OnProbation
     } else if !group.excused.is_empty() {
@@ -262,6 +265,14 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::KeepsOldCopy => status.warn(
             format!("An old copy is kept in {named}, because it may have blocks that the others lack."),
             format!("{} If it is gone for good, `holdfast remove` gives it up.", bring_back()),
+        ),
+        Verdict::WaitsForLimper => status.warn(
+            format!(
+                "Writes to {named} wait for a limping copy, until a standby can take its place as a \
+                 witness."
+            ),
+            "If that lasts, the standbys are down, limping or full. Bring one back, or mend or stop \
+             what limps.",
         ),
         Verdict::OnProbation => status.warn(
             format!("A limping copy is left out of {named}. Guests are served."),

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{RackId, ServerId};
+use holdfast_map::{GroupRecord, RackId, ServerId};
 use holdfast_wire::control::Headroom;
 use holdfast_wire::lateness::LatenessReport;
 
@@ -98,9 +98,10 @@ impl Limps {
     fn is_keeping_up(&self, view: View, limper: Limper) -> bool {
         let map = view.map;
         let has_room = |&drive: &DriveId| view.headroom(drive) == Headroom::Enough;
-        let on_probation = |drive| {
-            map.groups_on(drive).filter(move |id| map.groups[id].on_probation == Some(drive))
-        };
+        // Where no witness could take its place, writes wait for it, and it is timed like any other.
+        let is_out = |drive, it: &GroupRecord| it.on_probation == Some(drive) && !it.awaits(drive);
+        let on_probation =
+            |drive| map.groups_on(drive).filter(move |id| is_out(drive, &map.groups[id]));
         let groups: Vec<_> =
             map.drives_of(limper).filter(has_room).flat_map(on_probation).collect();
         let behind = groups.iter().filter(|id| !self.keeping_up.contains_key(id)).count();

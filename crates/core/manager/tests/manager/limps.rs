@@ -185,6 +185,17 @@ fn a_limping_server_that_leads_all_its_busy_groups_is_led_from_elsewhere_and_the
     assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
 }
 
+/// Only a copy that is left out is said to keep up.
+#[test]
+fn a_limping_copy_that_no_witness_relieves_is_said_to_be_waited_for_and_can_pass_its_probation() {
+    let mut world = World::healthy(3, 6, 1);
+    (world.script.standbys_are_unfit, world.script.slow_catch_up) = (true, true);
+    run(&mut world, 10, &server0_limps);
+    assert_says(&world.status(0), "wait for a limping copy, until a standby");
+    run(&mut world, 35, &all_well);
+    assert_eq!(blamed(&mut world), []);
+}
+
 /// A primary that finds no standby at all lets a slow copy go without a witness.
 #[test]
 fn a_standby_that_limps_stays_if_there_is_no_other() {

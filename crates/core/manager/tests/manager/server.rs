@@ -51,6 +51,8 @@ pub struct Script {
     pub hiding_trims: BTreeMap<holdfast_block::VolumeId, u64>,
     /// New members never finish catching up.
     pub slow_catch_up: bool,
+    /// Primaries find no witness, and so keep a copy that is on probation.
+    pub standbys_are_unfit: bool,
     /// A lone survivor makes an uncounted member its witness.
     pub survivors_go_on: bool,
     /// Primaries say that they keep the lead for a gateway's sake.
@@ -318,7 +320,7 @@ fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -
     let mut counted: Vec<_> = group.members.iter().map(|it| it.drive).filter(able).collect();
     let staying: Vec<_> =
         counted.iter().copied().filter(|it| !group.excused.contains(it)).collect();
-    if group.suffices(&staying) {
+    if group.suffices(&staying) && !script.standbys_are_unfit {
         counted = staying;
     }
     let primary = group.counted().find(|drive| counted.contains(drive))?;

@@ -212,3 +212,15 @@ fn a_slow_drive_is_let_go_without_a_witness_only_once_it_is_gone_or_stuck() {
         }
     }
 }
+
+#[test]
+fn a_standby_that_rests_is_better_than_no_witness_when_a_server_is_lost() {
+    for (declines, witnesses) in [(false, vec![W]), (true, vec![])] {
+        let (mut it, mut round) = start(&[A, B, C], &[]);
+        it.suspect(C);
+        [A, B].into_iter().for_each(|drive| round.record(answer(drive)));
+        let info = ReplicaInfo { resting: true, declines, ..ReplicaInfo::default() };
+        round.record(Answer { info, ..answer(W) });
+        assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), Some(witnesses));
+    }
+}

@@ -196,9 +196,9 @@ fn a_slow_drive_is_let_go_without_a_witness_only_once_it_is_gone_or_stuck() {
         for end in ends {
             let (mut it, mut round) =
                 if third == C { start(&[A, B, C], &[]) } else { start(&[A, B], &[W]) };
-            let (mut resting, slow) = (answer(W), Vec::from_iter(has_answered.then_some(third)));
-            resting.info.resting = true;
-            (third == C).then(|| round.record(resting));
+            let (mut full, slow) = (answer(W), Vec::from_iter(has_answered.then_some(third)));
+            (full.info.resting, full.info.declines) = (true, true);
+            (third == C).then(|| round.record(full));
             has_answered.then(|| round.record(answer(third)));
             it.pass(it.shared.timing.silence * 2);
             let choose = |it: &mut Fixture, round: &mut PrepareRound| {

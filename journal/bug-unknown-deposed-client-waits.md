@@ -21,3 +21,5 @@ A socket that two departed volumes of one name have shared now also serves the g
 `deposed-tcp-client-refused` and `unknown-guest-finds-no-socket`.
 
 **The cost.** After a loss of shared memory, the sockets of departed volumes stay until the host reboots. A client that mistypes a name may get errors in place of a refusal.
+
+**Review.** A reviewer read the fix and the changed tests, and found no fault. The independent check's stories for it, which somebody else wrote, failed before and pass now.

@@ -14,9 +14,13 @@ use holdfast_block::{ChecksumKey, LayerId};
 use super::requests::EndedTry;
 use crate::retention::{Retention, Staged, WholeWrite};
 
-/// By their first bytes. No two overlap.
 #[derive(Default)]
-pub struct UnfinishedWrites(BTreeMap<u64, Unfinished>);
+pub struct UnfinishedWrites {
+    /// By their first bytes. No two overlap.
+    staged: BTreeMap<u64, Unfinished>,
+    /// Those that became whole while their clients still kept these pins.
+    finished: Vec<(Range<u64>, Weak<Arc<LayerId>>)>,
+}
 
 struct Unfinished {
     bytes: Range<u64>,
@@ -58,16 +62,16 @@ impl UnfinishedWrites {
             is_awaited: false,
             client: Weak::new(),
         };
-        self.0.insert(write.bytes.start, unfinished);
+        self.staged.insert(write.bytes.start, unfinished);
     }
 
     fn overlapping(&self, bytes: &Range<u64>) -> impl Iterator<Item = &Unfinished> {
-        let before_end = self.0.range(..bytes.end).rev().map(|(_, it)| it);
+        let before_end = self.staged.range(..bytes.end).rev().map(|(_, it)| it);
         before_end.take_while(|it| it.bytes.end > bytes.start)
     }
 
     fn around(&mut self, bytes: &Range<u64>) -> &mut Unfinished {
-        let found = self.0.range_mut(..=bytes.start).next_back().map(|(_, it)| it);
+        let found = self.staged.range_mut(..=bytes.start).next_back().map(|(_, it)| it);
         found.filter(|it| bytes.end <= it.bytes.end).expect("a try is within its write")
     }
 
@@ -105,20 +109,37 @@ impl UnfinishedWrites {
         }
         if it.tries_under_way == 0 && (it.is_given_up || it.missing.is_empty()) {
             let start = it.bytes.start;
-            retention.unstage(self.0.remove(&start).expect("just seen").staged);
+            let Unfinished { bytes, staged, client, is_given_up, .. } =
+                self.staged.remove(&start).expect("just seen");
+            retention.unstage(staged);
+            // The rest of one that has failed must not pass for part of an earlier one.
+            let is_apart = |it: &Range<u64>| it.end <= bytes.start || bytes.end <= it.start;
+            self.finished
+                .retain(|(it, pin)| pin.strong_count() > 0 && (!is_given_up || is_apart(it)));
+            if !is_given_up && client.strong_count() > 0 {
+                self.finished.push((bytes, client));
+            }
         }
+    }
+
+    /// Whether the rest that comes with a pin has been written already.
+    pub fn has_finished(&self, rest: &Range<u64>) -> bool {
+        let mut kept = self.finished.iter().filter(|(_, pin)| pin.strong_count() > 0);
+        kept.any(|(it, _)| it.start <= rest.start && rest.end <= it.end)
     }
 
     /// Returns whether any of these bytes belong to a write that is half done, and hastens that. Even a
     /// read must wait, and even if the pin is kept: its holder may have died unnoticed.
     pub fn await_in(&mut self, bytes: &Range<u64>) -> bool {
-        let before_end = self.0.range_mut(..bytes.end).rev().map(|(_, it)| it);
+        let before_end = self.staged.range_mut(..bytes.end).rev().map(|(_, it)| it);
         let overlapping = before_end.take_while(|it| it.bytes.end > bytes.start);
         overlapping.filter(|it| it.may_have_begun).map(|it| it.is_awaited = true).count() > 0
     }
 
     pub fn await_orphans(&mut self) {
-        self.0.values_mut().for_each(|it| it.is_awaited |= it.may_have_begun && it.is_orphan());
+        self.staged
+            .values_mut()
+            .for_each(|it| it.is_awaited |= it.may_have_begun && it.is_orphan());
     }
 
     pub fn is_awaited_in(&self, bytes: &Range<u64>) -> bool {
@@ -137,7 +158,7 @@ impl UnfinishedWrites {
             it.tries_under_way == 0 && (it.is_awaited || (it.is_orphan() && !only_awaited))
         };
         let mut parts = Vec::new();
-        for it in self.0.values().filter(is_due) {
+        for it in self.staged.values().filter(is_due) {
             parts.extend(it.missing.iter().map(|part| it.part(part.clone(), retention)));
             retention.is_intact(&it.staged, key).then_some(())?;
         }
@@ -145,12 +166,12 @@ impl UnfinishedWrites {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.staged.is_empty()
     }
 
     /// The shared memory of those that wait for space.
     pub fn waiting_bytes(&self) -> usize {
-        self.0.values().filter(|it| it.tries_under_way == 0).map(|it| it.staged.bytes()).sum()
+        self.staged.values().filter(|it| it.tries_under_way == 0).map(|it| it.staged.bytes()).sum()
     }
 }
 

@@ -214,6 +214,7 @@ fn the_rest_of_a_write_is_not_hidden_by_another_clients_patch() {
     assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
     let Some(Ok(Answer::Data(found))) = rig.ask(read(FAR)) else { panic!("it cannot be read") };
     assert_eq!(found[4095], 1, "only the acknowledged write ever touched this sector");
+    assert_eq!(found[0], 2, "the write took effect twice");
 }
 
 #[test]
@@ -631,4 +632,21 @@ fn no_read_sees_the_gap_in_a_write_that_is_half_done() {
         (0..2).for_each(|_| rig.save());
         assert!(rig.answer(tag) == filled(1), "the block will change without a write");
     }
+}
+
+/// The gateway has finished the write for the tool's sake. The guest, which has kept its pin, then tries the rest.
+#[test]
+fn a_write_that_the_gateway_has_finished_does_not_take_effect_again() {
+    let ((mut rig, Rest { pin, .. }), tool) = (half_refused(across_groups(1), false), ClientId(2));
+    rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    let mut as_tool = |request| {
+        let tag = rig.submit_as(tool, request);
+        rig.settle();
+        (0..3).for_each(|_| rig.save());
+        rig.answer(tag)
+    };
+    assert_eq!(as_tool(read(FAR)), filled(1));
+    assert_eq!([write(FAR, 2), Request::Flush].map(&mut as_tool), [DONE, DONE]);
+    assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
+    assert!(rig.ask(read(FAR)) == filled(2), "a write took effect twice, over a saved one");
 }

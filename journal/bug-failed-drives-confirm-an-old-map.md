@@ -23,6 +23,10 @@ The model in `testing/model/src/quorums.rs` now has failures, returns and rebuil
 
 **Tests that changed.** The known bug's test required the gateway to start, which no sound rule allows. `old_maps::drives_that_are_known_to_be_gone_are_not_waited_for` asserted the
 exception, and now asserts its opposite. The simulator's operator may run `map confirm` after 20 s of calm, if `status` asks for it and two drives have been destroyed.
+So does that of `lost_disks::a_blank_copy_does_not_vote` and of the two tests in `witnesses.rs` that lose two drives of three.
 
 **What the fix uncovered,** in the simulator. `accept-loss` said that a group had lost nothing while it peered after being given a new member. It now asks to be repeated.
 And a cluster was called healthy while its running drives were no read quorum, so that its map could not have been rebuilt.
+
+The exception had also hidden that `map confirm` after a power cut gave up the very drives that were waiting for it, so that nobody lost a vote:
+`electorate::an_operator_confirms_the_map_after_a_power_cut_in_which_most_drives_were_destroyed`.

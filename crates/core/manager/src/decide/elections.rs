@@ -13,7 +13,7 @@ use super::Step;
 use super::quorum::{self, Quorum, Tally};
 use crate::Config;
 use crate::fleet::View;
-use crate::mirror::{Edit, Electorate, Key, Notices, Record, Saving};
+use crate::mirror::{Edit, Electorate, Key, Notices, Record, Saving, Voter};
 
 /// Servers that start, or go dark, one after another are half of all for a moment.
 const TIE_LASTS: Duration = Duration::from_secs(3);
@@ -81,14 +81,16 @@ pub fn give_up(view: View, drives: &BTreeSet<DriveId>) -> Option<Edit> {
     let (map, known) = (view.map, &view.map.notices);
     let given_up: BTreeSet<_> =
         known.given_up.union(drives).copied().filter(|&it| !view.is_up(it)).collect();
-    if given_up == known.given_up {
-        return None;
-    }
-    let election =
-        (!given_up.is_subset(&known.given_up)).then(|| elect(view, &given_up, |_| false));
+    // An earlier decision may have left no drive to elect, since the new ones had yet to enrol.
+    let has_a_vote = |it: Voter| drives.contains(&it.drive) && given_up.contains(&it.drive);
+    let is_due = !given_up.is_subset(&known.given_up) || map.electorate.voters().any(has_a_vote);
+    let election = is_due.then(|| elect(view, &given_up, |_| false));
     let election = election.filter(|it| !it.racks.is_empty()).map(|it| {
         map.put(Record::Electorate(it)).saved(Saving::Afterwards).and(map.guard(Key::Announcement))
     });
+    if given_up == known.given_up {
+        return election;
+    }
     let notices = map.put(Record::Notices(Notices { given_up, ..known.clone() }));
     Some(notices.and(election.unwrap_or_default()))
 }

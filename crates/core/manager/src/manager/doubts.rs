@@ -16,7 +16,7 @@ use holdfast_wire::control::{DriveState, Enrolment, Report};
 
 use super::tasks::TASK_LIFE;
 use super::{Job, Manager};
-use crate::api::{Error, ErrorKind, Problem};
+use crate::api::{DriveCondition, Error, ErrorKind, Problem};
 use crate::decide::quorum::{self, Quorum, Tally};
 use crate::diagnosis;
 use crate::etcd::Revision;
@@ -247,7 +247,15 @@ impl Manager {
             return Err(ErrorKind::Unavailable.because(why));
         }
         let view = self.view(now);
-        let drives = self.map.drives.keys().copied();
+        // After a power cut, those that run have been waiting for this very confirmation in order to start.
+        let is_starting = |it: &DriveId| view.condition(*it) == DriveCondition::Starting;
+        let heard = self.heard(now);
+        let drives = self
+            .map
+            .drives
+            .keys()
+            .copied()
+            .filter(|it| !(heard.contains_key(it) && is_starting(it)));
         silent.extend(drives.filter(|&it| view.absent_for(it) >= LISTENING_BEFORE_OVERRULING));
         Ok(silent)
     }

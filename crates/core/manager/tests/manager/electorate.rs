@@ -176,6 +176,28 @@ fn drives_that_were_given_up_cannot_go_on_behind_the_others_backs() {
     world.call(0, snapshot("second")).unwrap();
 }
 
+/// Drives that have restarted are not up until the map has been confirmed, and blank ones are not in it.
+#[test]
+fn an_operator_confirms_the_map_after_a_power_cut_in_which_most_drives_were_destroyed() {
+    for destroyed in [2, 3] {
+        let mut world = with_a_volume(3, 3);
+        for server in &mut world.servers[..destroyed] {
+            server.bays[0] = Bay::blank(DriveId(server.bays[0].drive.0 + 1));
+            server.routes.clear();
+        }
+        world.servers[2].bays[0].known_starts = None;
+        restart_managers(&mut world);
+        for _ in 1..destroyed {
+            world.run(7);
+            assert_says(&world.status(0), "holdfast map confirm");
+            world.call(0, Request::ConfirmMap).unwrap();
+        }
+        world.run(2);
+        let problems = world.status(0).problems;
+        assert!(problems.iter().all(|it| !it.remedy.contains("map confirm")), "{problems:#?}");
+    }
+}
+
 fn server(number: usize) -> Place {
     Place { kind: PlaceKind::Server, name: format!("server{number}") }
 }

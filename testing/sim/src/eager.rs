@@ -3,10 +3,13 @@
 //! Invariant: whatever this operator is told to do loses nothing that some drive still holds. They
 //! do not wait to see whether a silent drive is dead, except before they give up data.
 
+use holdfast_block::GroupId;
 use holdfast_manager::api::{AcceptLoss, Problem, Request, Response, Status, TrustSurvivors};
+use holdfast_wire::control::CopyState;
 
 use crate::dice::{micros, millis};
 use crate::errands::{Answer, Purpose};
+use crate::opened::Opened;
 use crate::remains::Remains;
 use crate::world::World;
 
@@ -41,6 +44,7 @@ impl World<'_> {
         }
         if !has_old_image && !status.groups_with_newer_copy.is_empty() {
             let groups = status.groups_with_newer_copy.clone();
+            self.judge_copies_left_alone(&groups);
             let request = AcceptLoss { groups, discard_newer: true, ..AcceptLoss::default() };
             self.obey("discard-newer-at-once", Request::AcceptLoss(request));
         }
@@ -57,6 +61,32 @@ impl World<'_> {
             let advice = format!("Nothing is left on {}.", drain.place);
             if status.map_current && status.notes.iter().any(|it| it.starts_with(&advice)) {
                 self.obey("remove-at-once", Request::Remove { place: drain.place.clone() });
+            }
+        }
+    }
+
+    /// No story trusts an old image, so only an accepted loss leaves saved writes behind. But a drive
+    /// that has more than a trusted one cannot know that the rest was never saved.
+    pub(crate) fn judge_copies_left_alone(&mut self, groups: &[GroupId]) {
+        for (slot, report) in self.drive_reports() {
+            for copy in report.copies.iter().filter(|it| it.state == CopyState::LeftAlone) {
+                let group = copy.group;
+                if !groups.contains(&group) || self.excuses.given_up.iter().any(|it| it.0 == group)
+                {
+                    continue;
+                }
+                let has_more =
+                    Opened::new(&self.slots[slot].drive).is_ok_and(|Opened { store, .. }| {
+                        self.auditor.has_more_than_a_survivor(
+                            group,
+                            store.identity().drive,
+                            store.head(group),
+                        )
+                    });
+                if !self.excuses.left_alone(has_more) {
+                    let details = format!("slot{slot}: {copy:?}");
+                    return self.fail("a copy is left alone without cause", details);
+                }
             }
         }
     }

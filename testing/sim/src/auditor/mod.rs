@@ -40,6 +40,8 @@ pub struct Auditor {
     newly_trusted: Vec<(GroupId, DriveId)>,
     /// How far each such drive had got then.
     trusted_heads: Vec<(GroupId, Version)>,
+    /// Each drive that a group has ever gone on without, and from which write.
+    overruled: BTreeSet<(GroupId, DriveId, Version)>,
     /// Writes of data that are not yet reported durable, with their numbers.
     sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
     /// Those among them that the primary has yet to merge, by the id of its answer.
@@ -98,6 +100,8 @@ impl Auditor {
                     .trusted
                     .filter(|&it| known.as_ref().is_none_or(|known| known.trusted != Some(it)));
                 self.newly_trusted.extend(trusted.map(|drive| (record.id, drive)));
+                let overruled = record.overruled.iter();
+                self.overruled.extend(overruled.map(|it| (record.id, it.drive, it.went_on_from)));
                 let counted = |it: &GroupRecord| it.counted().collect::<BTreeSet<_>>();
                 if known.is_some_and(|known| {
                     known.moving.is_none() && counted(&known) != counted(record)
@@ -113,8 +117,11 @@ impl Auditor {
         }
     }
 
-    pub fn is_beyond_a_survivor(&self, group: GroupId, head: Version) -> bool {
-        self.trusted_heads.iter().any(|&(its, trusted)| its == group && head > trusted)
+    /// Both by what some record has said, and by what the survivor's drive held.
+    pub fn has_more_than_a_survivor(&self, group: GroupId, drive: DriveId, head: Version) -> bool {
+        let mut said = self.overruled.range((group, drive, Version::ZERO)..(group, drive, head));
+        said.next().is_some()
+            && self.trusted_heads.iter().any(|&(its, trusted)| its == group && head > trusted)
     }
 
     pub fn records(&self) -> Vec<GroupRecord> {

@@ -1,7 +1,7 @@
-//! The end of one story in four, of any profile: etcd is lost, and the map is rebuilt from the drives.
+//! The end of every story: etcd is lost, and the map is rebuilt from the drives.
 //!
 //! Invariant: the rebuilt map has the same volumes, snapshots, groups and duties as the one that was
-//! lost. Each [`Loss`] first gives the managers some way to get that wrong.
+//! lost. In one story of four, a [`Loss`] first gives the managers some way to get that wrong.
 
 use holdfast_manager::api::{Request, Response};
 use holdfast_wire::Message;
@@ -15,7 +15,7 @@ use crate::world::{Contents, Input, MachineId, Role, World};
 const ONE_IN: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
-enum Loss {
+pub(super) enum Loss {
     Plain,
     /// Managers read an empty etcd, and then a copy takes its place while every server is off.
     EmptyThenOld,
@@ -31,13 +31,9 @@ impl World<'_> {
     pub(super) fn check_rebuilt_map(&mut self) -> Result<(), Failure> {
         use Loss::*;
         let seed = self.scenario.seed;
-        let is_calm = self.nemesis.is_over() && self.nemesis.harmed.is_empty();
-        if seed % ONE_IN != 1 || !is_calm || self.excuses.has_filled_drives {
-            return Ok(());
+        if !self.nemesis.is_over() || !self.nemesis.harmed.is_empty() {
+            self.calm()?;
         }
-        self.nemesis.lost_map.note_last_loss();
-        self.nemesis.guests_rest = true;
-        self.call(Request::PauseBalancer { paused: true })?;
         let losses = [
             ("plain", Plain),
             ("empty-then-old", EmptyThenOld),
@@ -45,29 +41,72 @@ impl World<'_> {
             ("long-outage", LongOutage),
             ("lying-gateway", LyingGateway),
         ];
-        let (name, loss) = losses[(seed / ONE_IN) as usize % losses.len()];
+        let is_hard = seed % ONE_IN == 1 && !self.excuses.has_filled_drives;
+        let (name, loss) =
+            losses[if is_hard { (seed / ONE_IN) as usize % losses.len() } else { 0 }];
+        self.lose_the_map(name, loss)
+    }
+
+    pub(super) fn lose_the_map(&mut self, name: &'static str, loss: Loss) -> Result<(), Failure> {
+        use Loss::*;
+        self.nemesis.lost_map.note_last_loss();
+        self.nemesis.guests_rest = true;
+        self.call(Request::PauseBalancer { paused: true })?;
         let mut before = self.describe_map()?;
         trace!(self, "nemesis", "LAST LOSS OF THE MAP: {loss:?}");
         let mut dark = Vec::new();
         match loss {
             Plain | LyingGateway => {}
             EmptyThenOld => self.start_managers_on_an_empty_etcd_and_then_a_copy()?,
-            CommandInTheDark => before = self.change_a_volume_in_the_dark()?,
+            CommandInTheDark => {
+                let mut lit = self.working_servers();
+                lit.truncate(self.dice.within(1..=lit.len() as u64 - 1) as usize);
+                before = self.change_a_volume_in_the_dark(lit)?;
+            }
             LongOutage => {
                 dark.push(self.dice.pick(&self.working_servers()));
+                let members = |world: &Self| {
+                    Vec::from_iter(
+                        world.groups().into_iter().flat_map(|it| it.members).map(|it| it.drive),
+                    )
+                };
+                let first_members = members(self);
                 self.kill(dark[0]);
                 self.run_for(self.scenario.timers.rebuild_grace.min(millis(5000)) + millis(3000))?;
+                self.tally.add(
+                    "rebuilt-map",
+                    "copies-moved",
+                    (members(self) != first_members).into(),
+                );
                 before = self.describe_map()?;
             }
         }
-        self.etcd.contents = Contents::default();
-        self.restart_managers()?;
+        self.empty_etcd()?;
         dark.into_iter().for_each(|server| self.revive(server));
         self.begin_rebuild_of_map();
         while matches!(loss, LyingGateway) && !self.nemesis.is_over() {
             self.lie_about_the_revision();
             self.run_for(millis(50))?;
         }
+        self.compare_map(name, &before)?;
+        self.await_answers()
+    }
+
+    pub(super) fn empty_etcd(&mut self) -> Result<(), Failure> {
+        self.etcd.contents = Contents::default();
+        self.restart_managers()
+    }
+
+    pub(super) fn compare_rebuilt_map(
+        &mut self,
+        name: &'static str,
+        before: &str,
+    ) -> Result<(), Failure> {
+        self.begin_rebuild_of_map();
+        self.compare_map(name, before)
+    }
+
+    fn compare_map(&mut self, name: &'static str, before: &str) -> Result<(), Failure> {
         self.wait_out_storm()?;
         let after = self.describe_map()?;
         if after != before {
@@ -75,11 +114,11 @@ impl World<'_> {
             return Err(self.failure("the rebuilt map differs", detail));
         }
         self.tally.add("rebuilt-map", name, 1);
-        self.await_answers()
+        Ok(())
     }
 
     /// All that no rebuild may change, and that does not change by itself.
-    fn describe_map(&mut self) -> Result<String, Failure> {
+    pub(super) fn describe_map(&mut self) -> Result<String, Failure> {
         let status = self.current_status()?;
         let mut lines = Vec::from_iter(status.drains.iter().map(|it| it.place.to_string()));
         let Response::Volumes(volumes) = self.call(Request::List { after: None })? else {
@@ -106,7 +145,7 @@ impl World<'_> {
         Ok(lines.join("\n"))
     }
 
-    fn restart_managers(&mut self) -> Result<(), Failure> {
+    pub(super) fn restart_managers(&mut self) -> Result<(), Failure> {
         self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(1)));
         self.run_for(millis(10))
     }
@@ -114,28 +153,26 @@ impl World<'_> {
     fn start_managers_on_an_empty_etcd_and_then_a_copy(&mut self) -> Result<(), Failure> {
         let servers = self.working_servers();
         servers.iter().for_each(|&server| self.kill(server));
+        self.freeze_gateways(true);
         let copy = std::mem::take(&mut self.etcd.contents);
         self.restart_managers()?;
-        self.run_for(millis(1000))?;
+        self.run_for(millis(3000))?;
         self.etcd.contents = copy;
         self.check_that_no_map_is_confirmed()?;
+        self.freeze_gateways(false);
         servers.into_iter().for_each(|server| self.revive(server));
         Ok(())
     }
 
     /// The limits are set again once all have returned, unless the command has succeeded by then.
-    fn change_a_volume_in_the_dark(&mut self) -> Result<String, Failure> {
+    pub(super) fn change_a_volume_in_the_dark(
+        &mut self,
+        lit: Vec<MachineId>,
+    ) -> Result<String, Failure> {
         let Some(&disk) = self.live_disks().first() else { return self.describe_map() };
-        let mut lit = self.working_servers();
-        let dark: Vec<MachineId> =
-            lit.split_off(self.dice.within(1..=lit.len() as u64 - 1) as usize);
-        let (copy, name) = (self.etcd.contents.clone(), self.disks[disk].info.name.clone());
+        let (copy, dark) = (self.etcd.contents.clone(), self.all_but(&lit));
         dark.iter().for_each(|&server| self.kill(server));
-        let iops = std::num::NonZeroU64::new(self.dice.within(1_000_000..=2_000_000));
-        let request = Request::Limit {
-            name,
-            limits: holdfast_map::RateLimits { iops, bytes_per_second: None },
-        };
+        let request = self.draw_limits(disk);
         let pid = self.machines[self.machines_of(Role::Manager)[0]].pids.start;
         let id = self.fresh_number();
         self.awaited_call = Some(id);
@@ -148,12 +185,32 @@ impl World<'_> {
         }
         let changed = self.describe_map()?;
         lit.iter().for_each(|&server| self.kill(server));
+        self.freeze_gateways(true);
         self.etcd.contents = copy;
         self.restart_managers()?;
         dark.into_iter().for_each(|server| self.revive(server));
         self.check_that_no_map_is_confirmed()?;
+        self.freeze_gateways(false);
         lit.into_iter().for_each(|server| self.revive(server));
         Ok(changed)
+    }
+
+    /// A change that shows in the map, and that no guest notices.
+    pub(super) fn draw_limits(&mut self, disk: usize) -> Request {
+        let iops = std::num::NonZeroU64::new(self.dice.within(1_000_000..=2_000_000));
+        let limits = holdfast_map::RateLimits { iops, bytes_per_second: None };
+        Request::Limit { name: self.disks[disk].info.name.clone(), limits }
+    }
+
+    pub(super) fn all_but(&self, servers: &[MachineId]) -> Vec<MachineId> {
+        self.working_servers().into_iter().filter(|it| !servers.contains(it)).collect()
+    }
+
+    /// Their receipts would expose a map that the drives cannot.
+    fn freeze_gateways(&mut self, is_frozen: bool) {
+        for id in self.machines_of(Role::Gateway) {
+            if is_frozen { self.pause(id) } else { self.resume(id) }
+        }
     }
 
     fn check_that_no_map_is_confirmed(&mut self) -> Result<(), Failure> {

@@ -162,6 +162,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [An old image blocked its own succession](bug-late-survivor-old-image-blocks-succession.md)
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
+- [A drive that was let go while dark erased the last good copy of a block](bug-let-go-drive-erases-the-last-copy.md)
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
@@ -197,6 +198,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [One guest's trims used up a full drive's reserve](bug-small-trims-use-up-the-reserve.md)
 - [A smaller replacement drive left groups on two copies](bug-smaller-replacement-drive.md)
 - [A snapshot held half a write](bug-snapshot-holds-half-a-write.md)
+- [A hostile source took back a volume that had not been written, and a restart renewed an invitation](bug-source-takes-an-unwritten-volume-back.md)
 - [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)
 - [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
 - [A migration's stale source took the volume back](bug-stale-source-takes-the-volume-back.md)

@@ -21,6 +21,7 @@ pub struct WriterId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl WriterId {
     const ONE_TRANSACTION: u64 = 1 << 48;
+    const MOST_ATTEMPTS: u16 = 8;
     const SPARE: u64 = 1 << 47;
 
     /// One that has made no transaction, and is nobody's spare.
@@ -28,10 +29,13 @@ impl WriterId {
         Self(entropy % Self::SPARE)
     }
 
-    /// Signs this writer's transaction when that is sent again, and counts the attempts instead. At
-    /// most one of those lands in any etcd, so none of a spare's versions follows another.
+    /// Signs this writer's transaction when that is sent again. Its count also tells the attempts apart.
+    /// At most one of those lands in any etcd, so none of a spare's versions follows another.
     pub fn spare(self, attempt: u16) -> Self {
-        Self(self.without_count().0 | Self::SPARE | (u64::from(attempt) * Self::ONE_TRANSACTION))
+        assert!(attempt < Self::MOST_ATTEMPTS, "two attempts would share a version");
+        let count =
+            self.0 / Self::ONE_TRANSACTION * u64::from(Self::MOST_ATTEMPTS) + u64::from(attempt);
+        Self(self.without_count().0 | Self::SPARE | count.wrapping_mul(Self::ONE_TRANSACTION))
     }
 
     fn can_follow(self, earlier: Self) -> bool {

@@ -25,6 +25,10 @@ pub struct Breach {
 }
 
 impl Fencing {
+    pub fn generation_let_in(&self, group: GroupId, volume: VolumeId) -> u64 {
+        self.opened.get(&(group, volume)).map_or(0, |(claim, _)| claim.generation)
+    }
+
     pub fn overhear(&mut self, message: &Message) -> Option<Breach> {
         match *message {
             Message::ToPrimary(ToPrimary { stream, ref request, .. }) => {

@@ -50,7 +50,7 @@ pub struct Auditor {
     numbered: BTreeMap<GroupId, Numbered>,
     claims: Vec<Claim>,
     errors: Errors,
-    fencing: Fencing,
+    pub fencing: Fencing,
     breaches: Vec<Breach>,
     /// The last epoch that each copy was found to have activated, so that no budget goes on it again.
     activated: BTreeMap<(DriveId, GroupId), Epoch>,

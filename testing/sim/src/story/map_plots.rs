@@ -124,6 +124,10 @@ impl<'a> World<'a> {
     /// highest version is then from before the takeover that the volume's other group has seen.
     fn old_map_is_changed(&mut self, _: Cast) -> Result<(), Failure> {
         let second = self.servers_of(self.disks[0].info.groups[1]);
+        let (first, volume) = (self.disks[0].info.groups[0], self.disks[0].info.id);
+        if self.servers_of(first).iter().any(|it| second.contains(it)) {
+            return Ok(());
+        }
         let (stale, mut copy) = (&second[1..], self.etcd.contents.clone());
         // The first of them has restarted, so it does not go on alone.
         second.iter().for_each(|&id| self.cut_power(id));
@@ -131,7 +135,10 @@ impl<'a> World<'a> {
         let host = self.disks[0].host.expect("it is attached");
         self.take_over(0, host)?;
         self.read_everything();
-        self.run_for(self.silence() * 4 + millis(1000))?;
+        let generation = self.disks[0].info.generation;
+        self.insist("a group does not let the new guest in", |world| {
+            Ok((world.auditor.fencing.generation_let_in(first, volume) == generation).then_some(()))
+        })?;
         let before = self.describe_map()?;
 
         let others = [self.all_but(stale), self.machines_of(Role::Gateway)].concat();

@@ -2,7 +2,8 @@
 //!
 //! Invariant: how many groups there are to be depends only on which drives are up, and never falls
 //! as more come up. So the order and timing of their arrival leave no trace in the count. A new group
-//! spans three racks, and takes the next unused number, so of two managers only one founds it.
+//! spans three racks, and takes the lowest unused number, so of two managers only one founds it, and a
+//! founding that failed leaves no hole. A rebuild of the map would take that for a group on silent drives.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +36,8 @@ pub struct Founder<'a> {
 }
 
 pub fn is_due(view: View, config: &Config) -> bool {
-    (view.map.next_group().0 as usize) < wanted(view, config.groups_per_drive)
+    view.map.groups.len()
+        < wanted(view, config.groups_per_drive).max(view.map.next_group().0 as usize)
         && Founder::new(view, config).choose().is_some()
 }
 
@@ -56,13 +58,13 @@ impl<'a> Founder<'a> {
             latest: view.map.groups.values().next_back().and_then(Copyset::of),
             copysets: Copysets::limited(view, config, wanted),
             wanted,
-            next: view.map.next_group(),
+            next: unused_from(view, GroupId(0)),
             preferred: BTreeMap::new(),
         }
     }
 
     fn choose(&self) -> Option<Vec<Candidate<'a>>> {
-        if self.next.0 as usize >= self.wanted {
+        if self.next.0 as usize >= self.wanted && self.next >= self.view.map.next_group() {
             return None;
         }
         self.existing_copyset().or_else(|| self.new_copyset())
@@ -136,6 +138,12 @@ impl<'a> Founder<'a> {
     }
 }
 
+fn unused_from(view: View, first: GroupId) -> GroupId {
+    let used =
+        view.map.groups.range(first..).zip(first.0..).take_while(|((id, _), at)| id.0 == *at);
+    GroupId(first.0 + used.count() as u32)
+}
+
 fn wanted(view: View, groups_per_drive: usize) -> usize {
     let mut racks = BTreeMap::<&str, usize>::new();
     for (&drive, record) in &view.map.drives {
@@ -175,7 +183,7 @@ impl Iterator for Founder<'_> {
         if let Some((copysets, set)) = self.copysets.as_mut().zip(self.latest) {
             copysets.add(group.id, set);
         }
-        self.next.0 += 1;
+        self.next = unused_from(self.view, GroupId(self.next.0 + 1));
         Some(group)
     }
 }

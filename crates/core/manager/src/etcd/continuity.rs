@@ -132,8 +132,9 @@ impl Continuity {
 pub fn attempt(swaps: &[Swap], number: u16) -> Vec<Swap> {
     let mut swaps = swaps.to_vec();
     if let Some(Swap { writes, .. }) = swaps.last_mut().filter(|_| number > 0)
-        && let [Change { key, .. }] = &writes[..]
-        && let Some(Key::Writer(writer)) = Key::parse(key).filter(|_| writes[0].value.is_some())
+        && let [Change { key, value: Some(value) }] = &writes[..]
+        && let Some(Record::Writer(writer, _)) =
+            Key::parse(key).and_then(|it| Record::decode(it, value))
     {
         *writes = Record::Writer(writer.spare(number), 0).entries();
     }

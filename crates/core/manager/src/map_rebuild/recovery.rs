@@ -231,6 +231,7 @@ impl Recovered {
                 self.put(Record::Purge(id, purge));
             }
         }
+        self.leave_out_clones_of_deleted_snapshots();
         // A clone's entry may have been saved, and not its parent's that came with it.
         for (id, top) in self.cloned_snapshots() {
             if let Some(Record::Volume(parent)) = self.records.get_mut(&Key::Volume(id)) {
@@ -254,6 +255,24 @@ impl Recovered {
     ) -> bool {
         let older = &self.entries[&volume.spec.id][1..];
         fences.is_deleted(volume) || returns::was_deleted(volume, older, cloned)
+    }
+
+    /// A map that lacked the clone let its snapshot be deleted, and those layers now hold later writes.
+    fn leave_out_clones_of_deleted_snapshots(&mut self) {
+        let is_deleted = |(id, top)| match self.records.get(&Key::Volume(id)) {
+            Some(Record::Volume(parent)) => parent.history.snapshot_at(top).is_none(),
+            _ => false,
+        };
+        let clones = self.volumes().filter(|it| !it.history.copied);
+        let clones = clones.filter(|it| it.history.parent_ids().any(is_deleted));
+        for (id, name) in Vec::from_iter(clones.map(|it| (it.spec.id, it.spec.name.clone()))) {
+            self.records.remove(&Key::Volume(id));
+            self.leave_unclaimed(id);
+            self.losses.push(format!(
+                "The clone {name} ({id}) reads from a snapshot that has been deleted. It is left out, \
+                 because it would read other data; what was written to it stays on the drives."
+            ));
+        }
     }
 
     fn cloned_snapshots(&self) -> BTreeSet<SnapshotId> {
@@ -430,9 +449,15 @@ impl Recovered {
         self.put(Record::Notices(notices));
     }
 
-    /// They may have later records than any that was found, so their return calls for another rebuild.
+    /// They may have later records than any that was found, so their return calls for another rebuild. A
+    /// group in doubt may have gone on with any silent drive, and not only with those that it names.
     fn note_unsurveyed_drives(&mut self) {
-        let unsurveyed = BTreeSet::from_iter(self.needed_drives().iter().map(|it| it.drive));
+        let unsurveyed = match self.doubtful.is_empty() && self.found.has_quorum {
+            true => BTreeSet::new(),
+            false => {
+                &self.silent_drives() | &self.needed_drives().iter().map(|it| it.drive).collect()
+            }
+        };
         match self.records.get_mut(&Key::Notices) {
             Some(Record::Notices(notices)) => notices.unsurveyed = unsurveyed,
             _ if unsurveyed.is_empty() => {}

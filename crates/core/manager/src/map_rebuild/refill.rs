@@ -4,7 +4,8 @@
 //! every manager refuse the map. All the others are guarded by that marker. So no manager acts on a
 //! part of the map, a rebuild that is cut off can be run again, and of two at once only one finishes.
 //! The map that is written comes from a survey that began after the marker was set, so however long
-//! a rebuild is held up, it cannot undo a later change.
+//! a rebuild is held up, it cannot undo a later change. And the marker is taken away only from an etcd
+//! that has been seen to hold the whole map, since another can have got some of the transactions.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -51,10 +52,12 @@ enum Stage {
     Marking,
     /// Waiting to be given the map.
     Marked(Marked),
-    Filling {
-        last: Swap,
+    Filling(Filled),
+    /// Reading what etcd holds, to see whether it has all of that.
+    Verifying(Filled),
+    Finishing {
+        requires: Vec<(String, Revision)>,
     },
-    Finishing,
     Checking,
     Ended(RefillOutcome),
 }
@@ -64,6 +67,12 @@ struct Marked {
     guards: Vec<(String, Revision)>,
     revision: Revision,
     keys: Vec<String>,
+}
+
+struct Filled {
+    /// All that etcd is to hold beside the marker, and beside what `last` rewrites.
+    keys: BTreeSet<String>,
+    last: Swap,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,8 +124,12 @@ impl Refill {
         self.next_id = self.next_id.wrapping_add(1);
         let (id, again_at) = (self.next_id, now + self.timeout);
         self.flights.insert(id, Flight { swap: swap.clone(), again_at });
+        let requires = match &self.stage {
+            Stage::Finishing { requires } => requires.clone(),
+            _ => Vec::new(),
+        };
         Some(match swap {
-            Some(swap) => Request::Transact { id, requires: Vec::new(), swaps: vec![swap] },
+            Some(swap) => Request::Transact { id, requires, swaps: vec![swap] },
             None => Request::Load { id },
         })
     }
@@ -126,7 +139,9 @@ impl Refill {
             Event::Snapshot { id, revision, entries } if self.flights.remove(&id).is_some() => {
                 self.handle_contents(revision, &entries);
             }
-            Event::Done { id, .. } if self.flights.remove(&id).is_some() => {
+            Event::Done { id, .. } | Event::Diverged { id }
+                if self.flights.remove(&id).is_some() =>
+            {
                 self.timeout = (self.timeout * 9 / 10).max(FIRST_TIMEOUT);
                 if self.flights.is_empty() && self.unsent.is_empty() {
                     self.end_stage();
@@ -150,13 +165,12 @@ impl Refill {
 
     /// Nobody is told whether a swap took effect, so each stage ends with a look.
     fn end_stage(&mut self) {
-        let (stage, next) = match std::mem::replace(&mut self.stage, Stage::Checking) {
-            Stage::Marking => (Stage::Looking { has_marked: true }, None),
-            Stage::Filling { last } => (Stage::Finishing, Some(last)),
-            _ => (Stage::Checking, None),
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Checking) {
+            Stage::Marking => Stage::Looking { has_marked: true },
+            Stage::Filling(filled) => Stage::Verifying(filled),
+            _ => Stage::Checking,
         };
-        self.stage = stage;
-        self.unsent.push_back(next);
+        self.unsent.push_back(None);
     }
 
     fn handle_contents(&mut self, revision: Revision, entries: &[Entry]) {
@@ -166,7 +180,14 @@ impl Refill {
         };
         let marker = [&[UNFINISHED][..], &self.nonce.to_le_bytes()].concat();
         let guards = vec![(MARKED.to_string(), find(MARKED).map_or(0, |entry| entry.modified))];
-        self.stage = match self.stage {
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Checking) {
+            Stage::Verifying(filled) => match filled.newest_if_all_are_in(entries) {
+                Some(newest) => {
+                    self.unsent.push_back(Some(filled.last));
+                    Stage::Finishing { requires: vec![(newest.key.clone(), newest.modified)] }
+                }
+                None => Stage::Ended(RefillOutcome::Overtaken),
+            },
             Stage::Looking { .. } if find(MARKED).is_some_and(|entry| entry.value == marker) => {
                 let keys = entries.iter().map(|it| it.key.clone()).filter(|it| Key::is_ours(it));
                 let (revision, keys) = (revision + revision_base(entries), keys.collect());
@@ -203,10 +224,22 @@ impl Refill {
             puts.iter().flatten().chain(&last).map(|change| &change.key).collect();
         let stale = keys.into_iter().filter(|key| !kept.contains(key));
         let deletes: Vec<_> = stale.map(|key| vec![Change { key, value: None }]).collect();
+        let keys = puts.iter().flatten().map(|change| change.key.clone()).collect();
         let swap = |writes| Swap { guards: guards.clone(), writes };
         self.unsent
             .extend(batches(deletes.into_iter().chain(puts)).into_iter().map(swap).map(Some));
-        self.stage = Stage::Filling { last: swap(last) };
+        self.stage = Stage::Filling(Filled { keys, last: swap(last) });
+    }
+}
+
+impl Filled {
+    fn newest_if_all_are_in<'a>(&self, entries: &'a [Entry]) -> Option<&'a Entry> {
+        let (_, marked_at) = self.last.guards[0];
+        let is_last = |entry: &Entry| self.last.writes.iter().any(|it| it.key == entry.key);
+        let found = || entries.iter().filter(|it| Key::is_ours(&it.key) && !is_last(it));
+        let is_new = |entry: &Entry| entry.modified > marked_at && self.keys.contains(&entry.key);
+        let is_whole = found().all(is_new) && found().count() == self.keys.len();
+        found().max_by_key(|it| it.modified).filter(|_| is_whole)
     }
 }
 

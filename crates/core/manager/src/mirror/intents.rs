@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::layout::{Parts, locate};
 use super::records::{Saving, decode, encode};
-use super::{Edit, Key, Mirror, Notices, PurgeRecord, Record, VolumeRecord, Write};
+use super::{Edit, Key, Mirror, PurgeRecord, Record, VolumeRecord, Write};
 use crate::etcd::{Change, Revision};
 
 /// How many groups must have an entry, if it has that many to choose from.
@@ -226,7 +226,7 @@ impl Mirror {
             (Subject::Record(hash), _) => (self.groups_drawn_by(hash), quorum(self.groups.len())),
         };
         if records.iter().any(|it| matches!(it, Record::Volume(it) if !it.doubts.is_empty())) {
-            groups.retain(|&group| !self.is_unsurveyed(group));
+            groups.retain(|&group| !self.awaits_an_unsurveyed_drive(group));
         }
         let (version, bytes) = (self.intent_version(subject)?, encode(&records).into());
         Some(Parcel { entry: Entry { subject, version, bytes }, groups, quorum })
@@ -234,10 +234,8 @@ impl Mirror {
 
     /// Such a group can serve only once a drive returns that the map was rebuilt without. Its catalog may
     /// then have a later entry, which must not be replaced before another rebuild has read it.
-    fn is_unsurveyed(&self, group: GroupId) -> bool {
-        let Notices { unsurveyed, removed, .. } = &self.notices;
-        let mut awaited = self.groups.get(&group).into_iter().flat_map(|it| it.awaited());
-        awaited.any(|drive| unsurveyed.contains(&drive) && !removed.contains(&drive))
+    fn awaits_an_unsurveyed_drive(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|it| it.awaited().any(|it| self.is_unsurveyed(it)))
     }
 
     /// Spread over the whole cluster, so that one failure stalls few of them.

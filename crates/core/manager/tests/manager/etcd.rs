@@ -10,6 +10,8 @@ const MAX_TXN_OPS: usize = 128;
 #[derive(Clone, Default)]
 pub struct Etcd {
     pub entries: BTreeMap<String, Entry>,
+    /// The next swap that writes this key does nothing, as if it had been in a transaction that was lost.
+    pub loses_once: Option<&'static str>,
     /// What each revision after the first changed.
     log: Vec<Vec<Change>>,
 }
@@ -48,9 +50,11 @@ impl Etcd {
         let keys: Vec<_> = swaps.iter().flat_map(|swap| &swap.writes).map(|w| &w.key).collect();
         assert_eq!(keys.len(), BTreeSet::from_iter(&keys).len(), "a key is written twice");
 
+        let lost = self.loses_once.take_if(|lost| keys.iter().any(|key| key == lost));
+        let swaps = swaps.iter().filter(|swap| swap.writes.iter().all(|it| Some(&*it.key) != lost));
         let modified = |key: &String| self.entries.get(key).map_or(0, |entry| entry.modified);
         let holds = |swap: &&Swap| swap.guards.iter().all(|(key, at)| modified(key) == *at);
-        let changes: Vec<_> = swaps.iter().filter(holds).flat_map(|s| s.writes.clone()).collect();
+        let changes: Vec<_> = swaps.filter(holds).flat_map(|s| s.writes.clone()).collect();
         let modified = self.revision() + 1;
         for Change { key, value } in changes.clone() {
             match value {

@@ -1,8 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::DriveId;
-use holdfast_manager::api::Response;
+use holdfast_manager::api::{MapRebuildState, Response};
 
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::server::Server;
 use crate::world::{World, assert_says, create};
 
@@ -101,4 +102,18 @@ fn a_large_fleet_is_filled_evenly() {
     let fullest = span(&shares).1 as f64 * 3600.0 / shares.values().sum::<usize>() as f64;
     println!("with 40,000 volumes of 50-500G the fullest drive has {fullest:.3} of the mean");
     assert!(fullest < 1.1);
+}
+
+/// Each group is founded by a swap of its own, and here one of those is lost.
+#[test]
+fn a_founding_that_fails_leaves_no_hole_for_a_rebuild_to_doubt() {
+    let mut world = World::new(3, 6, 1);
+    world.etcd.loses_once = Some("holdfast/groups/1");
+    world.run_until_healthy(20);
+    world.run(5);
+    assert_eq!(world.etcd.loses_once, None);
+    assert!(world.groups().iter().zip(0..).all(|(group, number)| group.id.0 == number));
+    lose_etcd_and_managers(&mut world);
+    world.servers[0].up = false;
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
 }

@@ -199,6 +199,33 @@ fn a_rebuild_that_is_cut_off_leaves_no_map_and_cannot_spoil_the_next() {
     }
 }
 
+/// The copy is from just after the marker was set, so it passes every transaction's guard.
+#[test]
+fn a_rebuild_does_not_finish_in_an_etcd_that_has_lost_a_part_of_it() {
+    for ticks in 0.. {
+        let mut world = World::healthy(3, 3, 1);
+        world.volume(0, create("db", SIZE, 1));
+        lose_etcd_and_managers(&mut world);
+        while world.etcd.entries.is_empty() {
+            step(&mut world, 0, APPLY);
+        }
+        let copy = world.etcd.clone();
+        while world.etcd.revision() == copy.revision() {
+            world.tick();
+        }
+        (0..ticks).for_each(|_| world.tick());
+        if world.etcd.entries.contains_key("holdfast/horizon") {
+            return assert!(ticks > 1, "there were too few moments");
+        }
+        world.etcd = copy;
+        world.run(5);
+        assert!(!world.etcd.entries.contains_key("holdfast/horizon"), "a part passes for the map");
+        assert_eq!(world.managers[0].core.map_rebuild().state, State::Interrupted);
+        assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+        assert_eq!(names(&mut world), ["db"]);
+    }
+}
+
 /// The manager's own share of the work. Drives and etcd answer within a tick of 10 ms.
 #[test]
 #[ignore = "a benchmark"]
@@ -430,6 +457,43 @@ fn a_group_with_two_histories_that_both_served_is_left_to_the_operator() {
         world.run(5);
         assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
     }
+}
+
+/// The group's third copy went on with a recruit, which the rebuilt record does not name. That record's
+/// config has overtaken theirs by the time that the recruit returns.
+#[test]
+fn a_history_that_a_rebuild_missed_is_kept_although_its_config_is_overtaken() {
+    let mut world = World::healthy(7, 7, 1);
+    world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    let server_of = |drive: DriveId| drive.0 as usize / 256;
+    let shared = world.servers[0].groups_on(DriveId(0)).next().unwrap().clone();
+    let GroupRecord { id, members, .. } = &shared.record;
+    let [a, b, c] = [0, 1, 2].map(|it| members[it].drive);
+    let drives = world.servers.iter().map(|server| server.bays[0].drive);
+    let recruit = drives.into_iter().find(|&it| !shared.record.lists(it)).unwrap();
+    let (mut grown, shard) = (shared.clone(), world.servers[server_of(recruit)].id);
+    grown.record.members.push(Member::uncounted(recruit, members[0].rack));
+    grown.sites.push(Site { drive: recruit, shard, ..shared.sites[0] });
+    let served = counting(&grown, &[c, recruit], &[]);
+    for drive in [c, recruit] {
+        world.servers[server_of(drive)].routes.insert(*id, served.clone());
+    }
+    world.servers[server_of(a)].routes.get_mut(id).unwrap().record.config += 5;
+    world.catalogs.last_served.insert(a, shared.record.config);
+    set_up(&mut world, |server| ![b, c, recruit].map(server_of).contains(&server));
+    let accepting = RebuildMap { accept_missing: true, ..APPLY };
+    assert_eq!(rebuild(&mut world, 0, accepting).state, State::Done);
+
+    let server = &mut world.servers[server_of(recruit)];
+    (server.up, server.bays[0].known_starts) = (true, None);
+    server.bays[0].starts += 1;
+    world.run(5);
+    assert_eq!(world.servers[server_of(recruit)].routes[id], served, "it would erase its copy");
+    assert_says(&world.status(0), "Run `holdfast map rebuild` again");
+    world.script.slow_catch_up = true;
+    assert_eq!(rebuild(&mut world, 0, accepting).state, State::Done);
+    assert!(world.groups()[id.0 as usize].counts(recruit));
 }
 
 /// A rebuilt map is written in batches, and these volumes have enough keys for several.

@@ -120,3 +120,36 @@ fn only_one_attempt_takes_effect_in_one_etcd() {
         assert_eq!(world.etcd.revision(), revision + 1);
     }
 }
+
+#[test]
+fn review_two_transactions_share_a_spare() {
+    let mut world = World::healthy(3, 3, 1);
+    world.run(5);
+    let mut old = world.etcd.clone();
+    world.catalogs.deaf_groups.extend(world.groups().iter().map(|group| group.id));
+    world.ask(0, Request::PauseBalancer { paused: true });
+    let (id, requires, first) = next_change(&mut world, 0);
+    world.etcd.transact(&first);
+    let done = etcd::Event::Done { id, revision: world.etcd.revision() };
+    world.managers[0].core.handle_etcd(world.now, done);
+    (0..5).for_each(|_| world.tick());
+    world.ask(0, Request::Scrub);
+    let (id, _, second) = next_change(&mut world, 0);
+    world.etcd.transact(&attempt(&second, 1));
+    let done = etcd::Event::Done { id, revision: world.etcd.revision() };
+    world.managers[0].core.handle_etcd(world.now, done);
+    world.run(2);
+    assert!(world.servers.iter().all(|server| server.scrub_round == 1));
+    while old.revision() + 1 < world.etcd.revision() {
+        let writes =
+            vec![Change { key: "other/key".into(), value: Some(vec![old.revision() as u8]) }];
+        old.transact(&[Swap { guards: Vec::new(), writes }]);
+    }
+    assert!(old.has(&requires));
+    old.transact(&attempt(&first, 1));
+    println!("{:?} {:?}", old.version(), world.etcd.version());
+    world.etcd = old;
+    restart_managers(&mut world);
+    world.run(3);
+    assert!(!world.status(0).map_current, "a map that lacks a change is confirmed");
+}

@@ -55,7 +55,7 @@ fn rebuilt_without<const A: usize, const B: usize>(
     lose_etcd_and_managers(&mut world);
     let entries = std::mem::replace(&mut world.catalogs.entries, old_entries).into_iter();
     let away = entries.filter(|(key, _)| stalled.contains(&key.0));
-    let away = away.filter(|(key, _)| key.1 == Subject::Volume(volume.id));
+    let away = away.filter(|(key, _)| matches!(key.1, Subject::Volume(_)));
     let away = away.map(|(key, entry)| (key.0, entry)).collect();
 
     world.catalogs.deaf_groups = stalled;
@@ -161,4 +161,18 @@ fn a_missed_change_does_not_take_the_snapshot_from_a_clone() {
     run(&mut world, [clone("db@first", "new")]);
     assert!(bring_back(&mut world, away)[0].contains("Volume db"));
     assert_eq!(show(&mut world).snapshots, 1);
+}
+
+#[test]
+fn review_a_missed_clone_whose_snapshot_was_deleted_since() {
+    let (mut world, away) = rebuilt_without([snapshot("first")], [clone("db@first", "new")]);
+    assert_eq!(names(&mut world), ["db"]);
+    run(&mut world, [Request::DeleteSnapshot { snapshot: first(), id: None }]);
+    world.run(20);
+    let said = bring_back(&mut world, away);
+    println!("{said:?} {:?} {:?}", names(&mut world), show(&mut world).snapshots);
+    assert!(
+        names(&mut world) == ["db"] || said.iter().any(|it| it.contains("new")),
+        "a clone of a merged snapshot is served"
+    );
 }

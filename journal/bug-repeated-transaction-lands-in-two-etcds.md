@@ -6,7 +6,7 @@ revision of that change, and a repeat of the transaction took its own. The old m
 **The cause.** A version stands for everything before it in its etcd, but a transaction depends only on what its manager had seen. That is sound while a version lands in
 one etcd at most. But the runtime sent the same bytes to up to seven members, so as not to wait for a dead one.
 
-**The fix.** No version is sent twice. Every attempt but the first is signed by the writer's spare id, with the attempt's number (`etcd::attempt`). All of them depend on
+**The fix.** No version is sent twice. Every attempt but the first is signed by the writer's spare id, with a count made of the transaction's and the attempt's (`etcd::attempt`). All of them depend on
 both records, so still only one takes effect in any etcd. A connection delivers a request once, and ends with the etcd process. A writer is used again only if its manager has
 seen the first attempt land, and a drive takes no version of a spare for the successor of another.
 
@@ -22,7 +22,10 @@ old etcd used the writer again, and so covered the lost version at *any* lower r
 **The cost.** Each swap has one more guard, so a transaction holds one swap fewer. An attempt that overtakes the first uses up two of the 1,024 writers that the map keeps. A writer's id has
 47 random bits, where it had 48.
 
-**Tests.** The four in `repeats.rs`. The planted bugs are `repeat-keeps-its-version`, `writer-outlives-a-lost-attempt`, `spare-follows-itself` and `attempts-both-land`.
+**Tests.** The five in `repeats.rs`. The planted bugs are `repeat-keeps-its-version`, `writer-outlives-a-lost-attempt`, `spare-follows-itself`, `spare-is-not-counted` and `attempts-both-land`.
 
 The first of those tests replaces `known_bug_a_repeated_transaction_lands_on_its_own_revision`. That one replayed the very same bytes, which nothing does any more. It now repeats the
 transaction as the runtime does, in either order, and so does the simulator. If something between a manager and etcd were to replay requests, the bug would be back.
+
+**The review** broke the first fix with a test. The spare counted only attempts, so a late repeat of one transaction could pass for a repeat of the next. It found the replaced test as
+strict as the old one, since neither the runtime nor its etcd client sends anything again by itself.

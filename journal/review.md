@@ -338,7 +338,7 @@ that takes one rack after another.
 
 ### Read, and not fixed
 
-These have since been dealt with: [the first and the last](bug-rebuild-is-called-needless.md), [forks](bug-both-sides-of-a-live-fork-change-one-volume.md),
+These have since been dealt with: [the first](bug-missed-history-is-overtaken.md), [the last](bug-rebuild-is-called-needless.md), [forks](bug-both-sides-of-a-live-fork-change-one-volume.md),
 [horizons](bug-late-transaction-repeats-a-version.md) and [the second survey](bug-map-confirm-is-forgotten.md).
 
 - A group that was rebuilt in doubt keeps its config, so that a later one is noticed when it turns up. But managers go on raising that
@@ -366,6 +366,17 @@ These have since been dealt with: [the first and the last](bug-rebuild-is-called
 | `load` keeps a mirror that the new etcd does not follow | It updates the mirror in place only if the last four writers' records are there, and otherwise replaces it and has it confirmed again. |
 | A rebuild bars a running QEMU, or has retained writes discarded | A volume's record is saved whole, with its visits, terms and generation, before any gateway hears of it. |
 | One stalled group holds up other volumes' commands | Locks are for one subject, creations are not tied to each other, and a stuck intent gives way after eight rounds. |
+
+## The tests of accepted losses
+
+Someone who wrote none of them compared `manager/tests/manager/loss.rs` with its state at `79b26d2`. It is as strict as before. No test or assertion was removed, and three lines of old tests changed.
+
+| Change | Verdict |
+|---|---|
+| Two assertions borrow or clone `group.lost` | As strict. The record is no longer `Copy`, and the same values are compared. |
+| `a_clone_is_named_although_only_its_parent_is_in_the_group` gives `BehindGateway` its two new fields | As strict. With no holder it is the stall that the test had, and the same volumes must be named. |
+
+The rest of the difference is new tests, and one helper that became public.
 
 ## The tests that changed with FUA, successors, quorums and copysets
 

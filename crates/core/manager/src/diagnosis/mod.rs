@@ -24,9 +24,7 @@ use holdfast_wire::control;
 
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
 pub use self::limps::describe as describe_limper;
-pub use self::old_maps::{
-    held_back, no_read_quorum, no_write_quorum, refused, unconfirmed, unsurveyed,
-};
+pub use self::old_maps::{held_back, no_read_quorum, no_write_quorum, refused, unconfirmed};
 use crate::api::{GatewayStatus, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
@@ -57,6 +55,7 @@ pub fn status(
         scrub_round: map.scrub_round,
         ..Status::default()
     };
+    status.problems.extend(old_maps::unsurveyed(&view.unsurveyed_drives()).filter(|_| current));
     status.problems.extend(hindrance.or(held));
     control_plane::examine(view, config, &mut status);
     limps::examine(view, config, &mut status);

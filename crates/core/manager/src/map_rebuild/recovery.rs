@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site};
+use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site, Source};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Holder;
 
@@ -231,7 +231,7 @@ impl Recovered {
                 self.put(Record::Purge(id, purge));
             }
         }
-        self.leave_out_clones_of_deleted_snapshots();
+        self.leave_out_clones_of_deleted_snapshots(&fences);
         // A clone's entry may have been saved, and not its parent's that came with it.
         for (id, top) in self.cloned_snapshots() {
             if let Some(Record::Volume(parent)) = self.records.get_mut(&Key::Volume(id)) {
@@ -258,13 +258,18 @@ impl Recovered {
     }
 
     /// A map that lacked the clone let its snapshot be deleted, and those layers now hold later writes.
-    fn leave_out_clones_of_deleted_snapshots(&mut self) {
-        let is_deleted = |(id, top)| match self.records.get(&Key::Volume(id)) {
-            Some(Record::Volume(parent)) => parent.history.snapshot_at(top).is_none(),
-            _ => false,
+    fn leave_out_clones_of_deleted_snapshots(&mut self, fences: &Fences) {
+        let is_deleted = |parent: &Source| match self.records.get(&Key::Volume(parent.volume)) {
+            Some(Record::Volume(found)) => {
+                parent.layers.highest().is_some_and(|top| found.history.snapshot_at(top).is_none())
+            }
+            _ => {
+                self.records.contains_key(&Key::Purge(parent.volume))
+                    || parent.groups.iter().any(|&it| fences.has_purged(it, parent.volume))
+            }
         };
         let clones = self.volumes().filter(|it| !it.history.copied);
-        let clones = clones.filter(|it| it.history.parent_ids().any(is_deleted));
+        let clones = clones.filter(|it| it.history.parents.iter().any(is_deleted));
         for (id, name) in Vec::from_iter(clones.map(|it| (it.spec.id, it.spec.name.clone()))) {
             self.records.remove(&Key::Volume(id));
             self.leave_unclaimed(id);

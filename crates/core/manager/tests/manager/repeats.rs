@@ -121,8 +121,9 @@ fn only_one_attempt_takes_effect_in_one_etcd() {
     }
 }
 
+/// Both are the second attempts of one writer.
 #[test]
-fn review_two_transactions_share_a_spare() {
+fn a_late_repeat_does_not_pass_for_that_of_the_next_transaction() {
     let mut world = World::healthy(3, 3, 1);
     world.run(5);
     let mut old = world.etcd.clone();
@@ -147,7 +148,6 @@ fn review_two_transactions_share_a_spare() {
     }
     assert!(old.has(&requires));
     old.transact(&attempt(&first, 1));
-    println!("{:?} {:?}", old.version(), world.etcd.version());
     world.etcd = old;
     restart_managers(&mut world);
     world.run(3);

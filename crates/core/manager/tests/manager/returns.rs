@@ -164,15 +164,17 @@ fn a_missed_change_does_not_take_the_snapshot_from_a_clone() {
 }
 
 #[test]
-fn review_a_missed_clone_whose_snapshot_was_deleted_since() {
-    let (mut world, away) = rebuilt_without([snapshot("first")], [clone("db@first", "new")]);
-    assert_eq!(names(&mut world), ["db"]);
-    run(&mut world, [Request::DeleteSnapshot { snapshot: first(), id: None }]);
-    world.run(20);
-    let said = bring_back(&mut world, away);
-    println!("{said:?} {:?} {:?}", names(&mut world), show(&mut world).snapshots);
-    assert!(
-        names(&mut world) == ["db"] || said.iter().any(|it| it.contains("new")),
-        "a clone of a merged snapshot is served"
-    );
+fn a_missed_clone_is_left_out_if_its_snapshot_has_been_deleted_since() {
+    let deletes = [
+        Request::DeleteSnapshot { snapshot: first(), id: None },
+        Request::Delete { name: "db".into(), id: None },
+    ];
+    for delete in deletes {
+        let (mut world, away) = rebuilt_without([snapshot("first")], [clone("db@first", "new")]);
+        assert_eq!(names(&mut world), ["db"]);
+        run(&mut world, [delete]);
+        let said = bring_back(&mut world, away);
+        assert!(!names(&mut world).contains(&"new".into()), "it reads its parent's later writes");
+        assert!(said.iter().any(|it| it.contains("The clone new")), "{said:?}");
+    }
 }

@@ -7,16 +7,17 @@ passed its own. It was sent that record, and so gave up its copy. Nothing asked 
 
 **The cause.** The only evidence was a higher config, and the only drives whose return was watched for were those that the old record named.
 
-**The fix.** After a rebuild in doubt, every drive that did not answer is watched for. Until the rebuild has been run again, or the drive removed, it gets no new copies, and no route
-of a group that it has no known part in. The next rebuild then sees both histories, and keeps the one that served or leaves the choice to the operator.
+**The fix.** A copy follows no route, even a manager's, that contradicts the config in which it took its last write, unless an operator has overruled the copy or accepted a loss since.
+And after a rebuild in doubt, every drive that did not answer is watched for. The next rebuild then sees both histories, and keeps the one that served or leaves the choice to the operator.
 
 The test also showed that `status` did not ask for that rebuild while a lone survivor was held back, or a quorum was lacking. It advised `map confirm` instead. It now says both.
 
-**What was rejected.** Refusing the whole map when such a drive returns, or not enrolling the drive. Groups that wait only for it would then wait for an operator too.
+**What was rejected.**
+- Having managers withhold the routes of groups that such a drive has no known part in. That was built first. But the third copy does have a part, followed the rebuilt record, and so made its
+  own history look idle to the next rebuild.
+- Going by the last config that the copy was *activated* in. A short live fork leaves such copies on the side that is rightly set aside, and they would never serve again.
 
-**The cost.** If a rack was merely dark during such a rebuild, its return now calls for another one.
+**The cost.** If a rack was merely dark during such a rebuild, its return now calls for another one. A copy that keeps to its own history serves nothing until the operator has chosen.
 
-**What is left.** Routes go to a shard, not to a drive. If another drive of the same shard has a part in the rebuilt group, both hear of it. `status` still asks for the rebuild then, and the
-operator had agreed to go on without those drives.
-
-**Tests.** `map_rebuild::a_history_that_a_rebuild_missed_is_kept_although_its_config_is_overtaken`, and the planted bug `missed-history-is-overtaken`.
+**Tests.** `a_copy_with_writes_of_its_own_history_follows_no_manager_into_another` in the replica, and `map_rebuild::the_return_of_a_drive_that_only_a_missed_history_names_calls_for_another_rebuild`.
+The planted bugs are `missed-history-is-overtaken` and `only-named-drives-are-watched-for`.

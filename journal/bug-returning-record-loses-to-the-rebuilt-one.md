@@ -20,8 +20,11 @@ The first fix overlooked a delete that no group had yet carried out. The indepen
 
 **The cost.** Between the drives' return and the second rebuild, a command on such a volume waits if too few of its other groups serve. The map's format rose to 10.
 
-**Tests.** `map_rebuild::a_newer_record_that_returns_wins_over_the_rebuilt_one`, which is the known bug's test unchanged, and the eight in `returns.rs`. The planted bugs are
+**Tests.** `map_rebuild::a_newer_record_that_returns_wins_over_the_rebuilt_one`, which is the known bug's test unchanged, and the nine in `returns.rs`. The planted bugs are
 `returning-record-is-outranked`, `returning-record-is-overwritten`, `missed-change-undoes-a-later-one`, `missed-change-deposes-a-guest` and `missed-change-orphans-a-clone`.
 
 **The review** found wrong data beside it, with a test. A *clone* that the first rebuild had missed came back although its snapshot had been deleted and merged since, so it read its parent's
 later writes. Such a clone is now left out and named. The planted bug is `clone-outlives-its-snapshot`.
+
+That test then showed that a missed volume which had no fence in any serving group was taken for deleted, once a neighbour's gap covered its id. While drives are missing, a gap now covers
+no id from before the rebuild but its own volume's. That costs a fence for each such delete, until the drives return or are removed. The planted bug is `gap-covers-a-missed-volume`.

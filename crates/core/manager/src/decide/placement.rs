@@ -57,8 +57,7 @@ impl<'a> Placer<'a> {
         for (&drive, record) in &view.map.drives {
             let Some(bay) = view.bay(drive) else { continue };
             let (duty, capacity) = (view.map.duty(drive), record.capacity_blocks.max(1));
-            let is_usable = duty != Duty::Removed && !view.map.is_unsurveyed(drive);
-            if view.is_up(drive) && is_usable && eligible(drive) {
+            if view.is_up(drive) && duty != Duty::Removed && eligible(drive) {
                 let room = room_for_copies(view, &placer.sizes, drive, bay);
                 placer.rooms.insert(drive, room);
                 let is_last_resort = duty != Duty::InService || room < 0.0;

@@ -26,13 +26,11 @@ pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromMa
         return Step::Edit(readdress_neighbours(map, shard, enrolment).fold(edit, Edit::and));
     };
     let groups = map.groups_listing(enrolment.drive).chain(enrolment.groups.iter().copied());
-    let mut groups = groups.collect();
-    map.withhold_routes(shard, &mut groups);
     Step::Done(FromManager::Enrolled {
         nonce: enrolment.nonce,
         drive: enrolment.drive,
         starts: known.starts,
-        routes: map.routes(groups),
+        routes: map.routes(groups.collect()),
         versions: map.version_vector(&Vec::from_iter(enrolment.map_versions.iter())),
     })
 }

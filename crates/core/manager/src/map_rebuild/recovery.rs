@@ -463,11 +463,17 @@ impl Recovered {
                 &self.silent_drives() | &self.needed_drives().iter().map(|it| it.drive).collect()
             }
         };
-        match self.records.get_mut(&Key::Notices) {
-            Some(Record::Notices(notices)) => notices.unsurveyed = unsurveyed,
-            _ if unsurveyed.is_empty() => {}
-            _ => self.put(Record::Notices(Notices { unsurveyed, ..Notices::default() })),
-        }
+        let mut notices = match self.records.remove(&Key::Notices) {
+            Some(Record::Notices(notices)) => notices,
+            _ if unsurveyed.is_empty() => return,
+            _ => Notices::default(),
+        };
+        (notices.unsurveyed, notices.last_rebuilt_volume) = (unsurveyed, self.last_skipped_id());
+        self.put(Record::Notices(notices));
+    }
+
+    fn last_skipped_id(&self) -> VolumeId {
+        VolumeId::new(self.last_volume.number().saturating_add(IDS_SKIPPED), 0)
     }
 
     fn take_revocations(&mut self, view: View, survey: &Survey) {
@@ -487,8 +493,7 @@ impl Recovered {
         {
             self.put(Record::ScrubRound(finished));
         }
-        let number = self.last_volume.number().saturating_add(IDS_SKIPPED);
-        self.put(Record::LastVolume(VolumeId::new(number, 0)));
+        self.put(Record::LastVolume(self.last_skipped_id()));
         // Drives that missed the lost map's last one would otherwise seem to be behind for ever.
         self.put(Record::Announcement);
     }

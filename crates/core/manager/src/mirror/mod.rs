@@ -310,8 +310,13 @@ impl Mirror {
 
     /// Ids are given out in rising order, and a volume's groups never change. So an id that has
     /// been given out, and is no live or promised volume's in this group, never will be. An unclaimed
-    /// volume's groups are not known, so it counts as being in all of them.
+    /// volume's groups are not known, so it counts as being in all of them. And while drives are missing
+    /// that the map was rebuilt without, any id from before may be that of a volume which only they know.
     pub fn purge(&self, group: GroupId, volume: VolumeId) -> Purge {
+        let unsurveyed = self.last_unsurveyed_volume();
+        if Some(volume) <= unsurveyed {
+            return Purge { volume, gap: Gap::of(volume) };
+        }
         let indexes = [&self.volumes_by_group, &self.promised_by_group];
         let (below, above) =
             ((group, VolumeId(0))..=(group, volume), (group, volume)..=(group, VolumeId::MAX));
@@ -319,6 +324,7 @@ impl Mirror {
         let above = indexes.iter().filter_map(|it| it.range(above.clone()).next()).min();
         let newest = self.last_volume.0;
         let below = below.map(|(_, id)| id).max(self.unclaimed.range(..volume).next_back());
+        let below = below.max(unsurveyed.as_ref());
         let above =
             above.map(|(_, id)| id).into_iter().chain(self.unclaimed.range(volume..).next());
         let first = below.map_or(0, |below| below.0.saturating_add(1));

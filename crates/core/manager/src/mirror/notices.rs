@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_block::{DriveId, GroupId};
-use holdfast_map::{GroupRecord, ShardId};
+use holdfast_block::{DriveId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Limp, Limper, Mirror};
@@ -22,6 +21,8 @@ pub struct Notices {
     pub given_up: BTreeSet<DriveId>,
     /// Drives that the last rebuild of the map was in doubt about, and went on without.
     pub unsurveyed: BTreeSet<DriveId>,
+    /// Where that rebuild had volumes' ids go on from.
+    pub last_rebuilt_volume: VolumeId,
     pub balancer_paused: bool,
     pub limps: BTreeMap<Limper, Limp>,
 }
@@ -68,22 +69,10 @@ impl Mirror {
         self.notices.unsurveyed.contains(&drive) && !self.notices.removed.contains(&drive)
     }
 
-    /// Such a drive's own route may be of a history that the rebuild missed, even if the group's config
-    /// has since overtaken it. It must keep that route, and its copy, for the next rebuild to judge. So
-    /// its shard hears only of the groups that it is known to have a part in.
-    pub fn withhold_routes(&self, shard: ShardId, groups: &mut BTreeSet<GroupId>) {
-        let is_there = |drive: DriveId| self.drives.get(&drive).is_some_and(|it| it.shard == shard);
-        let mut unsurveyed = self.notices.unsurveyed.iter().filter(|_| !groups.is_empty());
-        if !unsurveyed.any(|&drive| self.is_unsurveyed(drive) && is_there(drive)) {
-            return;
-        }
-        let has_a_part = |group: &GroupRecord, drive| {
-            let was_counted = group.member(drive).is_some_and(|member| member.was_counted);
-            is_there(drive) && (!self.is_unsurveyed(drive) || group.awaits(drive) || was_counted)
-        };
-        groups.retain(|id| {
-            self.groups.get(id).is_some_and(|group| group.drives().any(|it| has_a_part(group, it)))
-        });
+    /// The highest id that a volume can have which only such drives know of.
+    pub(super) fn last_unsurveyed_volume(&self) -> Option<VolumeId> {
+        let Notices { unsurveyed, removed, last_rebuilt_volume, .. } = &self.notices;
+        (!unsurveyed.is_subset(removed)).then_some(*last_rebuilt_volume)
     }
 
     pub fn is_in_maintenance(&self, drive: DriveId) -> bool {

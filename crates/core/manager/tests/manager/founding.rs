@@ -108,6 +108,7 @@ fn a_large_fleet_is_filled_evenly() {
 #[test]
 fn a_founding_that_fails_leaves_no_hole_for_a_rebuild_to_doubt() {
     let mut world = World::new(3, 6, 1);
+    world.managers.truncate(1);
     world.etcd.loses_once = Some("holdfast/groups/1");
     world.run_until_healthy(20);
     world.run(5);

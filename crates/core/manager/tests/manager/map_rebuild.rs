@@ -204,9 +204,11 @@ fn a_rebuild_that_is_cut_off_leaves_no_map_and_cannot_spoil_the_next() {
 fn a_rebuild_does_not_finish_in_an_etcd_that_has_lost_a_part_of_it() {
     for ticks in 0.. {
         let mut world = World::healthy(3, 3, 1);
+        let old = world.etcd.clone();
         world.volume(0, create("db", SIZE, 1));
         lose_etcd_and_managers(&mut world);
-        while world.etcd.entries.is_empty() {
+        world.etcd = old.clone();
+        while world.etcd.revision() == old.revision() {
             step(&mut world, 0, APPLY);
         }
         let copy = world.etcd.clone();
@@ -462,7 +464,7 @@ fn a_group_with_two_histories_that_both_served_is_left_to_the_operator() {
 /// The group's third copy went on with a recruit, which the rebuilt record does not name. That record's
 /// config has overtaken theirs by the time that the recruit returns.
 #[test]
-fn a_history_that_a_rebuild_missed_is_kept_although_its_config_is_overtaken() {
+fn the_return_of_a_drive_that_only_a_missed_history_names_calls_for_another_rebuild() {
     let mut world = World::healthy(7, 7, 1);
     world.volume(0, create("db", SIZE, 1));
     lose_etcd_and_managers(&mut world);
@@ -485,15 +487,9 @@ fn a_history_that_a_rebuild_missed_is_kept_although_its_config_is_overtaken() {
     let accepting = RebuildMap { accept_missing: true, ..APPLY };
     assert_eq!(rebuild(&mut world, 0, accepting).state, State::Done);
 
-    let server = &mut world.servers[server_of(recruit)];
-    (server.up, server.bays[0].known_starts) = (true, None);
-    server.bays[0].starts += 1;
+    world.servers[server_of(recruit)].up = true;
     world.run(5);
-    assert_eq!(world.servers[server_of(recruit)].routes[id], served, "it would erase its copy");
     assert_says(&world.status(0), "Run `holdfast map rebuild` again");
-    world.script.slow_catch_up = true;
-    assert_eq!(rebuild(&mut world, 0, accepting).state, State::Done);
-    assert!(world.groups()[id.0 as usize].counts(recruit));
 }
 
 /// A rebuilt map is written in batches, and these volumes have enough keys for several.

@@ -178,3 +178,13 @@ fn a_missed_clone_is_left_out_if_its_snapshot_has_been_deleted_since() {
         assert!(said.iter().any(|it| it.contains("The clone new")), "{said:?}");
     }
 }
+
+/// No group that served has a fence of it, so nothing shows that its id is in use.
+#[test]
+fn a_missed_volume_is_not_covered_by_the_deletes_of_others() {
+    let (mut world, away) = rebuilt_without([], [create("missed", SIZE, 2)]);
+    let delete = |name: &str| Request::Delete { name: name.into(), id: None };
+    run(&mut world, [create("later", SIZE, 3), delete("db"), delete("later")]);
+    bring_back(&mut world, away);
+    assert_eq!(names(&mut world), ["missed"]);
+}

@@ -11,7 +11,9 @@ use holdfast_wire::control::{FromManager, Orders};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::{Message, Node};
 
-use crate::scrub::{GROUP, MANAGER, enrol, enrol_with, first_route, trimmed_drive};
+use crate::scrub::{
+    GROUP, MANAGER, enrol, enrol_with, first_route, trimmed_drive, trimmed_drive_with,
+};
 use crate::{BLOCKS, new_shard, run};
 
 /// A later config of the drive's group, which leaves the drive out.
@@ -87,6 +89,34 @@ fn a_peers_route_brings_its_version_but_erases_nothing_and_joins_no_other_histor
     assert_eq!(after_hearing(ours), (Some(2), map_version));
     assert_eq!(after_hearing(counting(&counting(&first_route(), 3), 3)).0, Some(2));
     assert_eq!(after_hearing(eviction()).0, Some(2));
+}
+
+/// The drive took writes in config 2, which had dropped drive 3. The map was rebuilt from drive 3's
+/// record, and has since passed that config. It may or may not list the drive.
+#[test]
+fn a_copy_with_writes_of_its_own_history_follows_no_manager_into_another() {
+    let ours = counting(&first_route(), 1);
+    let overtaking =
+        Route { record: GroupRecord { config: 9, ..first_route().record }, ..first_route() };
+    for (written_in, theirs) in [(2, &overtaking), (2, &eviction()), (1, &overtaking)] {
+        let head = Epoch { config: written_in, round: 1 }.at(1);
+        let (mut drives, mut now) = ([trimmed_drive_with(Some(head))], Time(0));
+        let mut config_after_a_start = |routes: &[Route]| {
+            let mut shard = new_shard();
+            shard.add_drive("trimmed".into(), BLOCKS, Default::default());
+            for _ in 0..4 {
+                run(&mut shard, &mut drives, &mut now);
+                enrol_with(&mut shard, now, routes);
+            }
+            let config = shard.report().drives[0].copies.first().map(|copy| copy.route.0);
+            drives[0].kill();
+            config
+        };
+        let (both, expected) =
+            ([ours.clone(), theirs.clone()], if written_in == 2 { 2 } else { 9 });
+        assert_eq!(config_after_a_start(&both), Some(expected));
+        assert_eq!(config_after_a_start(&both[1..]), (written_in == 1).then_some(9));
+    }
 }
 
 #[test]

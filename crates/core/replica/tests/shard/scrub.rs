@@ -2,7 +2,9 @@
 //!
 //! Invariant: it gives the thread back now and then, and still finishes.
 
-use holdfast_block::{DriveId, Epoch, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, VolumeId};
+use holdfast_block::{
+    DriveId, Epoch, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version, VolumeId,
+};
 use holdfast_drive::sim::SimDrive;
 use holdfast_drive::{Drive, blocking};
 use holdfast_map::{Endpoint, GroupRecord, ManagerId, RackId, Route, ServerId, ShardId, Site};
@@ -18,6 +20,10 @@ pub const MANAGER: Endpoint = Endpoint::Manager(ManagerId(0));
 const OBJECTS: u32 = 200;
 
 pub fn trimmed_drive() -> SimDrive {
+    trimmed_drive_with(None)
+}
+
+pub fn trimmed_drive_with(head: Option<Version>) -> SimDrive {
     let (mut drive, mut now) = (formatted(1), Time(0));
     let recovery = Recovery::new(BLOCKS, OpenOptions::default());
     let mut store = blocking::run(&mut drive, &mut now, recovery).unwrap();
@@ -25,7 +31,7 @@ pub fn trimmed_drive() -> SimDrive {
         let object = ObjectKey { volume: VolumeId(1), index, ..ObjectKey::default() };
         let extent = Extent { object, first: 0, count: OBJECT_BLOCKS };
         let change = Change::Zero { extent, version: Epoch { config: 1, round: 1 }.at(1) };
-        store.submit(Entry { group: GROUP, change, head: None }).unwrap()
+        store.submit(Entry { group: GROUP, change, head }).unwrap()
     });
     let last = tickets.max().unwrap();
     while !store.durable().covers(last) {

@@ -465,7 +465,11 @@ fn a_group_with_two_histories_that_both_served_is_left_to_the_operator() {
 /// config has overtaken theirs by the time that the recruit returns.
 #[test]
 fn the_return_of_a_drive_that_only_a_missed_history_names_calls_for_another_rebuild() {
-    let mut world = World::healthy(7, 7, 1);
+    // The groups share no drive, so no other is in doubt.
+    let mut world = World::new(9, 9, 1);
+    let config = holdfast_manager::Config { groups_per_drive: 1, ..Default::default() };
+    world.managers.fill_with(|| ManagerNode::with(world.now, config.clone()));
+    world.run_until_healthy(20);
     world.volume(0, create("db", SIZE, 1));
     lose_etcd_and_managers(&mut world);
     let server_of = |drive: DriveId| drive.0 as usize / 256;

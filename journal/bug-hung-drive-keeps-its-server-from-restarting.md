@@ -22,3 +22,7 @@ on SIGTERM does nothing for SIGKILL or a panic.
 its server, as when a whole control group is, or if closing the hung drive itself blocks, as on FUSE.
 
 **The original script** said kept in 2 runs of 2.
+
+**Once in three later runs**, on a busy machine, the script stopped before its second half with "the server does not start with threads". It says that too if the server has started and the cluster
+is not healthy within 90 s. It did not recur in 15 runs, and no log was kept. We did bring it about by making the script's device, which is served through FUSE, slow while it still had copies: the drive is then
+rightly left out as limping, for ten minutes. Holding up the old process's last request did not bring it about. So the fault was probably the script's.

@@ -40,7 +40,9 @@ pub enum Tier {
     Markers,
     /// Writes that a guest was told had succeeded, and writes to a copy that nobody waits for.
     Resends,
-    /// Merges, which free more than they take, and syncs, which may have a merge's last step to bring.
+    /// Syncs. They must not keep the drive's other groups from merging.
+    Syncs,
+    /// Merges, which free more than they take, and syncs that may have a merge's last step to bring.
     Upkeep,
     /// Trims that free data, and the catalog, which every delete must pass through.
     Freeing,
@@ -55,7 +57,8 @@ impl Tier {
             Self::Resends => {
                 size - shared + (shared / 4).min(shared.saturating_sub(MAX_WRITE_BLOCKS.into()))
             }
-            Self::Upkeep => LAST_BLOCKS,
+            Self::Syncs if for_a_merge > 0 => for_a_merge + 2 * LAST_BLOCKS,
+            Self::Syncs | Self::Upkeep => LAST_BLOCKS,
             Self::Freeing => 0,
         }
     }
@@ -274,6 +277,9 @@ mod tests {
             assert!(it.size - Tier::Resends.must_leave(it) >= MAX_WRITE_BLOCKS.into());
             let for_merges = Tier::Resends.must_leave(it) - Tier::Upkeep.must_leave(it);
             assert!(capacity < 8192 || for_merges >= OBJECT_BLOCKS.into());
+            let for_merges = Tier::Syncs.must_leave(it) - Tier::Upkeep.must_leave(it);
+            assert!(capacity < 8192 || for_merges >= OBJECT_BLOCKS.into());
+            assert!(Tier::Syncs.must_leave(it) <= Tier::Resends.must_leave(it));
         }
     }
 

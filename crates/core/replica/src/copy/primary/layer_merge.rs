@@ -6,9 +6,9 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Time, Version, VolumeId};
+use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
 use holdfast_wire::control::{LayerMerge, LayerTask};
-use holdfast_wire::peer::{Operation, Room};
+use holdfast_wire::peer::Operation;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::fences::Fences;
@@ -18,9 +18,9 @@ use crate::copy::member::Damage;
 
 /// Removing an object costs little, but must not fill the queue that guests' writes share.
 const PRUNES_AT_ONCE: u64 = 16;
-/// How long a merge waits for room for a whole object on a drive that frees nothing, in units of the
-/// timing's silence.
-const PATIENCE: u32 = 4;
+/// What a merge leaves of its tier. If its epoch ends before it has pruned the object, the next needs a
+/// little room to move that again.
+const FOR_A_REPEAT: u64 = 4;
 
 pub struct LayerMerger {
     pub layer_task: LayerTask,
@@ -28,8 +28,8 @@ pub struct LayerMerger {
     pass: Pass,
     step: Step,
     slot: Option<Slot>,
-    /// Since when no whole object has fitted.
-    cramped_since: Option<Time>,
+    /// The object's blocks that take no more room once they have been moved. Known only if room is short.
+    replacing: Option<BlockSet>,
 }
 
 /// One walk over the volume's objects.
@@ -57,6 +57,11 @@ enum Step {
     /// For a standby that may have a lost block, and does not answer.
     AwaitingDrive,
     Copying(VecDeque<(u16, Content)>),
+    /// What the layer beneath has in the place of those blocks.
+    LookingBeneath {
+        id: u64,
+        blocks: VecDeque<(u16, Content)>,
+    },
     /// Once this operation is durable.
     Pruning {
         after: u64,
@@ -79,7 +84,7 @@ impl LayerMerger {
             .clone()
             .filter(|merge| merge.layers().highest() < Some(layer_task.sealed_below))?;
         let (pass, step) = (Pass::default(), Step::Beginning);
-        Some(Self { layer_task, merge, pass, step, slot: None, cramped_since: None })
+        Some(Self { layer_task, merge, pass, step, slot: None, replacing: None })
     }
 
     /// Says whether it is finished.
@@ -127,10 +132,17 @@ impl LayerMerger {
                 Step::Copying(blocks) => {
                     let layer = self.merge.layers().lowest().expect("it has the layer being moved");
                     let object = ObjectKey { layer, ..self.pass.objects[0] };
-                    if !copy_some(cx, sequencer, object, blocks, &mut self.cramped_since) {
+                    if copy_some(cx, sequencer, object, blocks, self.replacing.unwrap_or_default())
+                    {
+                        continue;
+                    } else if self.replacing.is_some()
+                        || sequencer.allowance(Tier::Upkeep).is_none()
+                    {
                         return false;
                     }
-                    continue;
+                    let (id, group) = (cx.shared.nonce(), cx.group());
+                    cx.local.read(group, object, BlockSet::ALL, false, Purpose::LayerMerger { id });
+                    Step::LookingBeneath { id, blocks: std::mem::take(blocks) }
                 }
                 Step::Pruning { after }
                     if *after <= sequencer.durable && sequencer.make_room(cx, 0) =>
@@ -186,16 +198,27 @@ impl LayerMerger {
     }
 
     pub fn awaits(&self, answer: u64) -> bool {
-        matches!(self.step, Step::Listing { id } | Step::Reading { id, .. } if id == answer)
+        matches!(self.step, Step::Listing { id } | Step::Reading { id, .. } | Step::LookingBeneath { id, .. } if id == answer)
     }
 
     pub fn handle_found(&mut self, cx: &Context, found: Found, damage: &mut Damage) {
-        match (&self.step, found) {
+        match (&mut self.step, found) {
             (Step::Listing { .. }, Found::Objects { objects, more }) => {
                 self.pass.take_page(&self.merge, self.layer_task.volume, &objects, more);
                 self.step = Step::Next;
             }
-            (&Step::Reading { was_repaired, .. }, Found::Blocks { mut blocks, .. }) => {
+            (Step::LookingBeneath { blocks, .. }, Found::Blocks { blocks: beneath, .. }) => {
+                let replaces =
+                    |(index, above): &&(u16, Content)| match beneath[usize::from(*index)].content {
+                        Content::Data { .. } => true,
+                        Content::Absent => false,
+                        _ => !matches!(above, Content::Data { .. }),
+                    };
+                self.replacing = Some(blocks.iter().filter(replaces).map(|it| it.0).collect());
+                self.step = Step::Copying(std::mem::take(blocks));
+            }
+            (&mut Step::Reading { was_repaired, .. }, Found::Blocks { mut blocks, .. }) => {
+                self.replacing = None;
                 leave_out_accepted_loss(cx, self.layer_task.volume, &mut blocks);
                 let lost = lost_among(BlockSet::ALL, &blocks);
                 let object = self.pass.objects[0];
@@ -260,40 +283,37 @@ fn leave_out_accepted_loss(cx: &Context, volume: VolumeId, blocks: &mut [Block])
 
 /// Numbers one write's worth of `blocks`, if there is room. A merge frees more than it takes, so it may
 /// use nearly all of the drives' reserve. There it takes room for all the rest of the object or none,
-/// or else the groups of a drive could each stop half way.
-///
-/// Something else may have used that room. Smaller steps can then still free what they overwrite.
+/// or else the groups of a drive could each stop half way. Only the blocks that are `replacing` others
+/// go in any case, since their room comes back. After an interruption, so do all that had been moved.
 pub(super) fn copy_some(
     cx: &mut Context,
     sequencer: &mut Sequencer,
     object: ObjectKey,
     blocks: &mut VecDeque<(u16, Content)>,
-    cramped_since: &mut Option<Time>,
+    replacing: BlockSet,
 ) -> bool {
-    let allowed = sequencer.allowance(Tier::Upkeep).map(|it| it.blocks);
-    let most = allowed.unwrap_or(u64::MAX);
-    let set = |first: usize, count: usize| Operation::Set {
-        object,
-        blocks: blocks.iter().skip(first).take(count).cloned().collect(),
+    let set = |blocks| Operation::Set { object, blocks };
+    let most = sequencer.allowance(Tier::Upkeep).map_or(u64::MAX, |it| it.blocks);
+    let rest = match sequencer.keeps_room_for_a_merge() {
+        true => {
+            let steps = blocks.make_contiguous().chunks(MAX_WRITE_BLOCKS.into());
+            steps.map(|step| set(step.to_vec()).data_blocks()).sum()
+        }
+        false => 0,
     };
-    let whole_step = usize::from(MAX_WRITE_BLOCKS);
-    let steps = (0..blocks.len()).step_by(whole_step);
-    let rest = allowed.map_or(0, |_| steps.map(|at| set(at, whole_step).data_blocks()).sum());
-    let (count, needed) = if rest <= most {
-        *cramped_since = None;
-        (whole_step, rest)
-    } else if cx.now() - *cramped_since.get_or_insert(cx.now()) > cx.timing().silence * PATIENCE {
-        (whole_step.min(most as usize), 0)
-    } else {
-        cramped_since.take_if(|_| sequencer.room() != Room::Full);
-        return false;
+    let (movable, needed) = match rest == 0 || rest + FOR_A_REPEAT <= most {
+        true => (BlockSet::ALL, rest),
+        false => (replacing, 0),
     };
-    let (count, operation) = (count.min(blocks.len()), set(0, count));
-    let fits = count > 0 && sequencer.make_room(cx, operation.data_blocks().max(needed));
+    let step = blocks.iter().filter(|it| movable.contains(it.0));
+    let step: Vec<_> = step.take(most.min(MAX_WRITE_BLOCKS.into()) as usize).cloned().collect();
+    let moved: BlockSet = step.iter().map(|it| it.0).collect();
+    let operation = set(step);
+    let fits = !moved.is_empty() && sequencer.make_room(cx, operation.data_blocks().max(needed));
     if fits {
         cx.count(Rare::BlocksMergedDown);
         sequencer.append(cx, operation, Origin::Group);
-        blocks.drain(..count);
+        blocks.retain(|it| !moved.contains(it.0));
     }
     fits
 }

@@ -141,6 +141,11 @@ impl Sequencer {
         self.awaited().filter_map(|progress| progress.allowance(tier)).reduce(least)
     }
 
+    /// Whether a drive that is short of room is large enough to have kept a whole object's for merges.
+    pub fn keeps_room_for_a_merge(&self) -> bool {
+        self.awaited().filter_map(|it| it.ack.reserve).any(|reserve| reserve.for_a_merge > 0)
+    }
+
     pub fn lacks_headroom(&self) -> bool {
         self.awaited().any(|progress| progress.ack.lacks_headroom)
     }

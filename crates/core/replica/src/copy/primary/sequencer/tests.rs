@@ -9,7 +9,7 @@ use crate::copy::member::Damage;
 use crate::copy::prepare_round::Answer;
 use crate::copy::primary::cataloguer::Cataloguer;
 use crate::copy::primary::checks::Checks;
-use crate::copy::primary::layer_merge::copy_some;
+use crate::copy::primary::layer_merge::{LayerMerger, copy_some};
 use crate::copy::primary::need::{Need, Survey};
 use crate::copy::primary::roster::Roster;
 
@@ -402,20 +402,60 @@ fn a_merge_takes_room_for_a_whole_object_or_for_none_of_it() {
     let data =
         holdfast_block::Content::Data { checksum: Default::default(), bytes: Default::default() };
     let mut blocks: VecDeque<_> = (0..200).map(|index| (index, data.clone())).collect();
-    let (object, mut cramped_since) = (trim_of(1, 0, 0, 1).extent.object, None);
-    let mut step = |rig: &mut Rig, left, credits| {
-        rig.hear_of_reserve(left);
-        rig.hear(B, |ack| ack.credits = credits);
-        copy_some(&mut rig.it.cx(), &mut rig.sequencer, object, &mut blocks, &mut cramped_since)
+    let object = trim_of(1, 0, 0, 1).extent.object;
+    let mut step = |rig: &mut Rig, left, credits, replacing| {
+        let reserve = Some(Reserve { size: 400, for_a_merge: 256, left, groups: 1 });
+        rig.hear(B, |ack| (ack.room, ack.reserve, ack.credits) = (Room::Full, reserve, credits));
+        let before = blocks.len();
+        copy_some(&mut rig.it.cx(), &mut rig.sequencer, object, &mut blocks, replacing);
+        before - blocks.len()
     };
-    assert!(!step(&mut rig, 100, 64), "it took room for a part");
-    assert!(!step(&mut rig, 300, 64) && rig.follower(B).wanted == 200);
-    assert!(step(&mut rig, 100, 200));
+    let none = holdfast_block::BlockSet::EMPTY;
+    assert_eq!(step(&mut rig, 100, 64, none), 0, "it took room for a part");
+    assert_eq!((step(&mut rig, 300, 64, none), rig.follower(B).wanted), (0, 200));
+    assert_eq!(step(&mut rig, 100, 200, none), 64);
 
-    // Something else has used the room, and nothing comes back.
-    assert!(!step(&mut rig, 10, 128));
-    rig.it.pass(Duration::from_secs(2));
-    assert!(step(&mut rig, 10, 128));
+    // What replaces other blocks gives its room back, and so goes a little at a time.
+    assert_eq!(step(&mut rig, 4, 70, none), 0);
+    assert_eq!(step(&mut rig, 4, 70, (100..110).collect()), 6);
+    assert_eq!(step(&mut rig, 4, 76, (100..110).collect()), 4);
+}
+
+/// An earlier epoch took the room, and moved so many of the object's 20 blocks before it ended.
+#[test]
+fn an_object_that_was_moved_and_not_pruned_needs_no_room_for_a_second_copy() {
+    use holdfast_wire::control::{LayerMerge, LayerTask};
+    for (moved, is_finished) in [(0, false), (18, true), (20, true)] {
+        let mut rig = Rig::new(&[A, B]);
+        for extent in [trim_of(1, 0, 0, moved).extent, trim_of(1, 1, 0, 20).extent] {
+            let data = vec![7; usize::from(extent.count) * holdfast_block::BLOCK_BYTES].into();
+            let key = &rig.it.local.store.identity().key;
+            let payload = holdfast_block::Payload::checksummed(key, extent, data);
+            let write = holdfast_store::Change::Write { extent, version: EARLIER.at(1), payload };
+            (extent.count > 0).then(|| rig.it.cx().submit(write, None).unwrap());
+        }
+        let merge = Some(LayerMerge::Merge([LayerId(0), LayerId(1)].into_iter().collect()));
+        let (volume, ended, sealed_below) = (VolumeId(1), Default::default(), LayerId(2));
+        let task = LayerTask { volume, shape: 1, ended, sealed_below, merge };
+        let mut merger = LayerMerger::start(task).unwrap();
+        let (mut fences, mut damage) = (Default::default(), Damage::default());
+        let has_finished = (0..50).any(|_| {
+            for drive in [A, B] {
+                let credits = rig.follower(drive).spent + 10;
+                let reserve = Some(Reserve { size: 400, for_a_merge: 256, left: 0, groups: 1 });
+                rig.hear(drive, |ack| {
+                    (ack.room, ack.reserve, ack.credits) = (Room::Full, reserve, credits);
+                    ack.room_for_fences = holdfast_wire::peer::FenceRoom::Plenty;
+                });
+            }
+            rig.save();
+            for (_, found) in rig.it.found() {
+                merger.handle_found(&rig.it.cx(), found, &mut damage);
+            }
+            merger.advance(&mut rig.it.cx(), &mut rig.sequencer, &mut fences, &damage)
+        });
+        assert_eq!(has_finished, is_finished, "after {moved} blocks");
+    }
 }
 
 #[test]

@@ -226,6 +226,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Trimming a whole volume could leave its drives full for good](bug-trim-on-full-drives.md)
 - [A volume that once had a snapshot never gave its space back](bug-trim-refused-on-full-drive.md)
 - [`trust-survivor` passed a group over, and a left-alone drive was given a role](bug-trust-survivor-passes-over-a-group.md)
+- [A twin server's first report passed for a replacement](bug-twin-server-passes-for-a-replacement.md)
 - [Two dead servers of six stopped all writes](bug-two-of-six-servers-stop-all-writes.md)
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Limp, Limper, Mirror};
@@ -19,8 +19,10 @@ pub struct Notices {
     pub removed: BTreeSet<DriveId>,
     /// Silent drives that an operator has said not to wait for. Each is struck out when it returns.
     pub given_up: BTreeSet<DriveId>,
-    /// Drives that the last rebuild of the map needed, and went on without.
+    /// Drives that the last rebuild of the map was in doubt about, and went on without.
     pub unsurveyed: BTreeSet<DriveId>,
+    /// Where that rebuild had volumes' ids go on from.
+    pub last_rebuilt_volume: VolumeId,
     pub balancer_paused: bool,
     pub limps: BTreeMap<Limper, Limp>,
 }
@@ -61,6 +63,16 @@ impl Mirror {
 
     pub fn drives_in<'a>(&'a self, scope: &'a Scope) -> impl Iterator<Item = DriveId> + 'a {
         self.drives.keys().copied().filter(|&drive| self.covers(scope, drive))
+    }
+
+    pub fn is_unsurveyed(&self, drive: DriveId) -> bool {
+        self.notices.unsurveyed.contains(&drive) && !self.notices.removed.contains(&drive)
+    }
+
+    /// The highest id that a volume can have which only such drives know of.
+    pub(super) fn last_unsurveyed_volume(&self) -> Option<VolumeId> {
+        let Notices { unsurveyed, removed, last_rebuilt_volume, .. } = &self.notices;
+        (!unsurveyed.is_subset(removed)).then_some(*last_rebuilt_volume)
     }
 
     pub fn is_in_maintenance(&self, drive: DriveId) -> bool {

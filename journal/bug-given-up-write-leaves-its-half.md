@@ -37,7 +37,7 @@ The answer to the gateway's own try carries a pin too, for just long enough. A g
 **What is left.** If the volume's share of the reserve is spent too, the read or the handover waits for space, as it would for any resend. Other requests go on, so a guest can trim.
 A write that *fails* over NBD may still be in a snapshot in part, just as it is in the volume.
 
-**Tests.** In `whole_writes.rs`, the two known bugs' tests now pass as they were: `a_successors_read_leaves_no_half...` and `a_handover_does_not_wait_for_space...`. The last ten there are new. The planted bugs are
+**Tests.** In `whole_writes.rs`, the two known bugs' tests now pass as they were: `a_successors_read_leaves_no_half...` and `a_handover_does_not_wait_for_space...`. The last eleven there are new. The planted bugs are
 `half-done-write-passed`, `refused-rest-not-insisted-on`, `lookalike-passes-for-a-resend`, `released-with-a-write-half-done`, `finished-write-done-again` and `damaged-staged-write-sent`. Five older ones went with the code that they were in.
 Three tests expected the write to be given up, and now expect it to be finished first: `a_write_that_is_half_done_changes_nothing...`, `nobody_else_makes...` and `the_rest_of_a_write_is_not_hidden_by_another_clients_patch`.
 
@@ -45,7 +45,7 @@ Three tests expected the write to be given up, and now expect it to be finished 
 
 **Review.** A reviewer ran 20,000 random histories of a vhost-user guest beside an NBD tool, with full drives, no reserve, power cuts and restarts. Every request was answered, and nothing panicked.
 The changed tests were judged as strict as before, or stricter. The reviewer also showed that a write could take effect twice: the gateway finished it for a tool, the tool overwrote it, and the guest then sent its rest.
-A rest that comes with a pin is now answered without being written again.
+A rest that comes with a pin is now answered without being written again. Our first version knew it by its bytes, and the reviewer showed that a neighbour's failure made it forget. It now goes by the pin.
 
 A guest that has lost its pin sends the whole write again, and that still lands after the tool's, as any resend beside a second writer always could. The write is unanswered until then, so no promise is broken.
 We did not try to recognise it by its bytes. A guest that had been reset could send the same bytes as a new write, and to skip that would lose it.

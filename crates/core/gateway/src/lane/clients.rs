@@ -326,16 +326,9 @@ impl Lane {
         self.cx.now = now;
         let Some(client) = self.clients.get(&id) else { return };
         let stamp = self.cx.meter.arrive(now, client.volume, &request);
-        let resumes_in = pin.map(|pin| **pin.0);
+        let pin = pin.map(Pin::key);
         self.route(Waiting {
-            caller: ClientCall {
-                client: id,
-                tag,
-                stamp,
-                receipt: None,
-                resumes_in,
-                waits_for_space,
-            },
+            caller: ClientCall { client: id, tag, stamp, receipt: None, pin, waits_for_space },
             request,
         });
     }

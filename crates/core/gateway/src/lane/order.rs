@@ -109,7 +109,7 @@ impl Lane {
                 tag: 0,
                 stamp,
                 receipt,
-                resumes_in: None,
+                pin: None,
                 waits_for_space: true,
             };
             self.with_volume(id, |volume, cx| {

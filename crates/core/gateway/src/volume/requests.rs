@@ -59,10 +59,24 @@ pub struct ClientCall {
     pub stamp: Stamp,
     /// Of a write that has started.
     pub receipt: Option<Receipt>,
-    /// If this is the rest of a half-done write, the layer that has the other half.
-    pub resumes_in: Option<LayerId>,
+    /// If this is the rest of a half-done write.
+    pub pin: Option<PinKey>,
     /// A want of space is not passed on to the guest: the write is tried again.
     pub waits_for_space: bool,
+}
+
+/// Stands for a pin, which its client keeps until the request has been answered.
+#[derive(Clone, Copy)]
+pub struct PinKey {
+    /// It has the write's other half.
+    pub layer: LayerId,
+    pub address: usize,
+}
+
+impl Pin {
+    pub(crate) fn key(&self) -> PinKey {
+        PinKey { layer: **self.0, address: Arc::as_ptr(&self.0).addr() }
+    }
 }
 
 impl ClientCall {

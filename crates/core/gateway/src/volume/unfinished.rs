@@ -11,15 +11,15 @@ use std::sync::{Arc, Weak};
 
 use holdfast_block::{ChecksumKey, LayerId};
 
-use super::requests::EndedTry;
+use super::requests::{EndedTry, PinKey};
 use crate::retention::{Retention, Staged, WholeWrite};
 
 #[derive(Default)]
 pub struct UnfinishedWrites {
     /// By their first bytes. No two overlap.
     staged: BTreeMap<u64, Unfinished>,
-    /// Those that became whole while their clients still kept these pins.
-    finished: Vec<(Range<u64>, Weak<Arc<LayerId>>)>,
+    /// The pins that clients still keep for writes that have become whole.
+    finished: Vec<Weak<Arc<LayerId>>>,
 }
 
 struct Unfinished {
@@ -109,23 +109,16 @@ impl UnfinishedWrites {
         }
         if it.tries_under_way == 0 && (it.is_given_up || it.missing.is_empty()) {
             let start = it.bytes.start;
-            let Unfinished { bytes, staged, client, is_given_up, .. } =
+            let Unfinished { staged, client, is_given_up, .. } =
                 self.staged.remove(&start).expect("just seen");
             retention.unstage(staged);
-            // The rest of one that has failed must not pass for part of an earlier one.
-            let is_apart = |it: &Range<u64>| it.end <= bytes.start || bytes.end <= it.start;
-            self.finished
-                .retain(|(it, pin)| pin.strong_count() > 0 && (!is_given_up || is_apart(it)));
-            if !is_given_up && client.strong_count() > 0 {
-                self.finished.push((bytes, client));
-            }
+            self.finished.extend((!is_given_up).then_some(client));
+            self.finished.retain(|pin| pin.strong_count() > 0);
         }
     }
 
-    /// Whether the rest that comes with a pin has been written already.
-    pub fn has_finished(&self, rest: &Range<u64>) -> bool {
-        let mut kept = self.finished.iter().filter(|(_, pin)| pin.strong_count() > 0);
-        kept.any(|(it, _)| it.start <= rest.start && rest.end <= it.end)
+    pub fn has_finished(&self, pin: PinKey) -> bool {
+        self.finished.iter().any(|it| it.as_ptr().addr() == pin.address)
     }
 
     /// Returns whether any of these bytes belong to a write that is half done, and hastens that. Even a

@@ -650,3 +650,22 @@ fn a_write_that_the_gateway_has_finished_does_not_take_effect_again() {
     assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
     assert!(rig.ask(read(FAR)) == filled(2), "a write took effect twice, over a saved one");
 }
+
+/// As above, but a write of the tool's fails in between. It touches only the other half.
+#[test]
+fn a_failed_neighbour_does_not_make_a_finished_write_take_effect_again() {
+    let ((mut rig, Rest { pin, .. }), tool) = (half_refused(across_groups(1), false), ClientId(2));
+    rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    let as_tool = |rig: &mut Rig, request| {
+        let tag = rig.submit_as(tool, request);
+        rig.settle();
+        (0..3).for_each(|_| rig.save());
+        rig.answer(tag)
+    };
+    assert_eq!(as_tool(&mut rig, read(FAR)), filled(1));
+    assert_eq!([write(FAR, 2), Request::Flush].map(|it| as_tool(&mut rig, it)), [DONE, DONE]);
+    rig.groups[0].full = true;
+    assert_eq!(as_tool(&mut rig, bytes(0, 1 << 20, 3)), Some(Err(Error::NoSpace)));
+    assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
+    assert!(rig.ask(read(FAR)) == filled(2), "a write took effect twice, over a saved one");
+}

@@ -35,8 +35,8 @@ has the same steps. A witness that is slow with it is replaced, as a late copy i
 
 **What is left.**
 
-- A drive has one record of its delta. If it is replaced and named again, it forgets the earlier stretch until it has widened the new one, and so has the witness in between
-  (`known_bug_a_witness_that_is_named_again_forgets_its_earlier_delta`). A second record would only put that off by one more change.
+- A drive has one record of its delta. If it is replaced and named again, it forgets the earlier stretch until it has widened the new one, and so has the witness in between.
+  That has [since been fixed](bug-witness-forgets-its-earlier-delta.md).
 - Writes that a group saved with no witness at all, or whose only witness is destroyed too, are on no drive. No design can save those.
 - A copy that goes dark with an unsaved write has lost the block beneath (`known_bug_the_block_beneath_a_cut_off_write_dies_with_the_other_copies`). That needs an undo log
   in the store, which we have not tried.

@@ -17,8 +17,8 @@ and that went on from the two images, since they had activated a later epoch. So
 it, and that member wins the open vote.
 
 **What remains.** The gateway must show its receipt before the group has taken writes in four more epochs. It does so whenever a stream opens,
-idle or not, so only a gateway that is cut off from the group for all that time is too late. That is `known_bug_a_receipt_that_is_four_epochs_old_proves_nothing`.
-No fix has been built: a longer lineage only moves the limit. An intact copy that returns before the gateway does has [its own fix](bug-intact-copy-is-overwritten-by-two-images.md).
+idle or not, so only a gateway that is cut off from the group for all that time is too late. That has [since been fixed](bug-old-receipt-proves-nothing.md).
+An intact copy that returns before the gateway does has [its own fix](bug-intact-copy-is-overwritten-by-two-images.md).
 
 **Tests.** `a_receipt_for_writes_that_are_gone_stops_every_volume_in_every_later_epoch`, `a_group_stays_behind_until_its_loss_is_accepted` and
 `no_primary_starts_an_epoch_while_the_record_says_that_the_group_is_behind` catch the planted bugs `proof-of-loss-stops-one-stream`,

@@ -15,4 +15,4 @@ catch the planted bugs `intact-copy-is-overwritten` and `intact-copy-is-not-name
 
 **The cost.** None.
 
-**What is left.** The copy must still be a member, and must return within four epochs, which is all that a lineage remembers. Guests go on reading the old data meanwhile.
+**What is left.** The copy must still be a member. It no longer has to return [within four epochs](bug-old-receipt-proves-nothing.md). Guests go on reading the old data meanwhile.

@@ -11,6 +11,7 @@ const ONE_DROP: Bounds = Bounds {
     swaps: 1,
     lone_survivor: false,
     all_take_deltas: false,
+    only_witnesses_change: false,
     old_images: 1,
 };
 const TWO_SWAPS: Bounds = Bounds { standbys: 2, writes: 1, swaps: 2, ..ONE_DROP };
@@ -25,6 +26,8 @@ const TWO_LOST_AFTER_SWAPS: Bounds = Bounds { all_take_deltas: true, ..TWO_SWAPS
 const TWO_WITNESSES: Bounds = Bounds { writes: 2, old_images: 0, ..TWO_LOST_AFTER_SWAPS };
 const TWO_WITNESSES_AND_AN_IMAGE: Bounds = Bounds { old_images: 1, ..TWO_WITNESSES };
 const A_WITNESS_RETURNS: Bounds = Bounds { writes: 1, swaps: 3, peerings: 3, ..TWO_WITNESSES };
+const WITNESSES_TAKE_TURNS: Bounds =
+    Bounds { writes: 2, only_witnesses_change: true, ..A_WITNESS_RETURNS };
 const TWO_LOST_IN_TURN: Bounds = Bounds { all_take_deltas: true, ..LONE_SURVIVOR };
 
 fn check(bounds: Bounds, without: Option<Rule>) -> Verdict<Step> {
@@ -56,6 +59,7 @@ holds! {
     holds_when_they_are_lost_in_a_later_epoch: TWO_LOST_IN_TWO_EPOCHS, reaching "an old copy and a standby restore a saved write";
     holds_when_they_are_lost_after_a_second_swap: TWO_LOST_AFTER_SWAPS, reaching "an old copy and a standby restore a saved write";
     holds_when_they_are_lost_after_a_witness_is_replaced: TWO_WITNESSES_AND_AN_IMAGE, reaching "an old copy and two standbys restore a saved write";
+    holds_when_a_witness_is_named_again: WITNESSES_TAKE_TURNS, reaching "an old copy and two standbys restore a saved write";
     holds_when_they_are_lost_in_turn: TWO_LOST_IN_TURN, reaching "an old copy and a standby restore a saved write";
 }
 
@@ -94,5 +98,7 @@ fails! {
     fails_if_writes_do_not_wait_for_a_delta: WritesWaitForTheDelta within TWO_LOST;
     fails_if_a_delta_goes_on_across_a_gap: DeltaGoesOnOnlyWithoutAGap within A_WITNESS_RETURNS;
     fails_if_a_replaced_witness_is_of_no_use: DeltasAreJoined within TWO_WITNESSES;
+    fails_if_a_witness_forgets_its_earlier_delta: WitnessKeepsItsStretches within WITNESSES_TAKE_TURNS;
+    fails_if_a_stretch_covers_a_gap: StretchEndsAtTheGap within WITNESSES_TAKE_TURNS;
     fails_if_deltas_are_joined_across_a_gap: JoinedDeltasMeet within TWO_WITNESSES_AND_AN_IMAGE;
 }

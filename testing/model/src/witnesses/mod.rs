@@ -51,6 +51,10 @@ pub enum Rule {
     DeltasAreJoined,
     /// But only if it reaches that base.
     JoinedDeltasMeet,
+    /// A witness that is named again remembers the saved writes that its last delta held.
+    WitnessKeepsItsStretches,
+    /// But it claims none that it missed.
+    StretchEndsAtTheGap,
     /// The head of a drive that has taken a delta says nothing of the writes before the base.
     DeltaIsNoWholeCopy,
     /// The drive with the newest writes could be an old image, so it needs a second too.
@@ -82,6 +86,8 @@ pub struct Bounds {
     pub lone_survivor: bool,
     /// Whether every other witness takes a delta too, and an operator may trust a drive.
     pub all_take_deltas: bool,
+    /// Whether the first two copies always count and answer, so that longer runs can be searched.
+    pub only_witnesses_change: bool,
     /// Drives that may go back to an earlier image of themselves. Nothing exposes the first; the
     /// count of starts exposes the second.
     pub old_images: u8,

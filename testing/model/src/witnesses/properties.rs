@@ -80,7 +80,7 @@ fn saved_means_saved(model: &Witnesses, state: &State) -> bool {
     })
 }
 
-/// The group dropped its third copy for a witness, and has at most replaced that witness since.
+/// The group dropped its third copy for a witness, and has only changed its witness since.
 fn two_lost_copies_lose_no_group(model: &Witnesses, state: &State) -> bool {
     let record = &state.etcd;
     let has_counted = |drive| record.counted().any(|it| (it.drive, it.since) == (drive, 1));

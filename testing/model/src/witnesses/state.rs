@@ -69,6 +69,8 @@ pub struct Drive {
     pub contents: Contents,
     pub outdated: bool,
     pub delta: Option<Delta>,
+    /// It holds the saved writes after the first of these, through the second. An earlier delta left them.
+    pub stretch: Option<(Version, Version)>,
     /// It holds every write up to this one, whatever has become of its head since.
     pub settled: Version,
 }

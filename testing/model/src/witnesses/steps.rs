@@ -77,6 +77,14 @@ impl Witnesses {
                 steps.extend((0..BLOCKS).map(|block| Step::Pull { drive, block }));
             }
         }
+        steps.retain(|step| match *step {
+            _ if !self.bounds.only_witnesses_change => true,
+            Step::Peer { answering: copies } | Step::Swap { counted: copies, .. } => {
+                copies == Set(0b11)
+            }
+            Step::Erase { .. } => false,
+            _ => true,
+        });
     }
 
     pub(super) fn take(&self, state: &mut State, step: Step) -> Option<()> {
@@ -165,6 +173,13 @@ impl Witnesses {
             Some(last) => (last.base, saved),
             None => (saved, saved),
         };
+        if let Some(last) = own.delta.filter(|last| last.base < base && self.bounds.all_take_deltas)
+            && self.obeys(Rule::WitnessKeepsItsStretches)
+        {
+            let has_missed_none = !self.obeys(Rule::StretchEndsAtTheGap);
+            let through = if has_missed_none { saved } else { own.contents.head.min(saved) };
+            own.stretch = own.stretch.or((last.base < through).then_some((last.base, through)));
+        }
         let is_whole = drive < MEMBERS && self.holds_through(own, base);
         if self.bounds.all_take_deltas && self.holds_through(own, state.shared_by_three) {
             own.settled = state.shared_by_three;
@@ -198,7 +213,7 @@ impl Witnesses {
                 *own = theirs;
             }
         }
-        own.delta = Some(Delta { base, ..delta });
+        (own.delta, own.stretch) = (Some(Delta { base, ..delta }), None);
         if !self.obeys(Rule::DeltaLeavesTheHead) {
             own.contents.head = start.head;
         }

@@ -2,9 +2,12 @@
 //!
 //! Invariant: this only looks, and only at the record and at the drives that answer.
 
-use super::state::{Contents, DRIVES, Delta, Drive, LOST, MEMBERS, State};
+use super::state::{Contents, DRIVES, Drive, LOST, MEMBERS, State};
 use super::{Rule, Witnesses};
 use crate::state::{Set, Version};
+
+/// No run within the bounds needs more.
+const LINKS: usize = 2;
 
 impl Witnesses {
     /// One for each choice of drives that the rules allow. The `trusted` drive is known to be no old
@@ -30,31 +33,45 @@ impl Witnesses {
                 continue;
             };
             // A manager may make a member of a standby, with all that it has recorded.
-            let is_fit = |old: usize, base| {
-                self.holds_through(&state.drives[old], base)
-                    || !self.obeys(Rule::SuccessorHoldsTheBase)
-            };
             let reached = newest.head.max((delta.epoch, 0));
             for old in speaking() {
                 let forgets = second == Some(old) && !self.obeys(Rule::SuccessorKeepsWhatItSeconds);
                 let newest = if forgets { state.drives[latest].contents } else { newest };
                 let reached = if forgets { newest.head.max((delta.epoch, 0)) } else { reached };
-                let own = state.drives[old].contents;
-                if is_fit(old, delta.base) {
-                    found.push(self.joined(own, newest, delta.base, reached));
-                    continue;
-                }
-                for earlier in speaking().filter(|&it| it != latest) {
-                    let earlier = &state.drives[earlier];
-                    let meets =
-                        earlier.delta_reaches(delta.base) || !self.obeys(Rule::JoinedDeltasMeet);
-                    let is_link = |it: &Delta| meets && is_fit(old, it.base);
-                    let link = earlier.delta.filter(|_| self.obeys(Rule::DeltasAreJoined));
-                    found.extend(link.filter(is_link).map(|link| {
-                        let own = self.linked(own, earlier.contents, link.base, delta.base);
-                        self.joined(own, newest, delta.base, reached)
-                    }));
-                }
+                let fills = self.filled(state, answering, (old, latest), delta.base, LINKS);
+                found.extend(
+                    fills.into_iter().map(|own| self.joined(own, newest, delta.base, reached)),
+                );
+            }
+        }
+        found
+    }
+
+    /// Each way to bring the old copy up to `through`, with so many earlier deltas at most.
+    fn filled(
+        &self,
+        state: &State,
+        answering: Set,
+        (old, latest): (usize, usize),
+        through: Version,
+        links: usize,
+    ) -> Vec<Contents> {
+        let own = &state.drives[old];
+        if self.holds_through(own, through) || !self.obeys(Rule::SuccessorHoldsTheBase) {
+            return vec![own.contents];
+        }
+        let mut found = Vec::new();
+        let may_join = links > 0 && self.obeys(Rule::DeltasAreJoined);
+        for drive in answering.iter().filter(|&it| may_join && !state.drives[it].outdated) {
+            let earlier = &state.drives[drive];
+            let meets = earlier.delta_reaches(through) || !self.obeys(Rule::JoinedDeltasMeet);
+            let of_delta = earlier.delta.filter(|_| meets && drive != latest).map(|it| it.base);
+            let of_stretch = earlier.stretch.filter(|it| it.1 >= through).map(|it| it.0);
+            for base in of_delta.into_iter().chain(of_stretch).filter(|&base| base < through) {
+                let fills = self.filled(state, answering, (old, latest), base, links - 1);
+                found.extend(
+                    fills.into_iter().map(|it| self.linked(it, earlier.contents, base, through)),
+                );
             }
         }
         found

@@ -31,6 +31,7 @@ enum Verdict {
     Peering,
     OneWholeCopy,
     CopyLeftAlone,
+    LeftAloneWithNoOtherDrive,
     NowhereToRebuild,
     CopyMissing,
     WaitingForRoom,
@@ -126,7 +127,15 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     }
     let is_left_alone = |drive| view.copy(group, drive) == Some(&CopyState::LeftAlone);
     if group.members.iter().any(|member| is_left_alone(member.drive)) {
-        return Verdict::CopyLeftAlone;
+        let others = group.members.iter().map(|member| member.drive);
+        let racks = rebuild::racks(view, others.filter(|&it| view.is_up(it) && !is_left_alone(it)));
+        let can_rebuild =
+            racks.len() >= COPIES || placer.best_with_room(&racks, group.id).is_some();
+        return if can_rebuild {
+            Verdict::CopyLeftAlone
+        } else {
+            Verdict::LeftAloneWithNoOtherDrive
+        };
     }
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
@@ -241,7 +250,12 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::CopyLeftAlone => status.warn(
             format!("A copy with newer writes is left out of {named}. Guests are served."),
-            "It is rebuilt on another drive, if there is one in a third rack.",
+            "It is rebuilt on another drive.",
+        ),
+        Verdict::LeftAloneWithNoOtherDrive => status.warn(
+            format!("A copy with newer writes is left out of {named}, and cannot be rebuilt. Guests are served."),
+            "No other drive in a third rack can take it. Add one, or let that copy be overwritten \
+             with `holdfast accept-loss --discard-newer --all`.",
         ),
         Verdict::CopyMissing => status.warn(
             format!("A copy is missing from {named}. Guests are served."),

@@ -526,8 +526,7 @@ fn leave_the_third_copy_alone(world: &mut World) -> DriveId {
 /// Its rack has two drives. The first decision moves the copy to the second, and the next leaves that
 /// one alone too, so that neither will take the copy. Only `accept-loss --discard-newer` ends this.
 #[test]
-#[should_panic(expected = "status promises a rebuild that no drive can take")]
-fn known_bug_a_rebuild_is_promised_although_the_whole_rack_is_left_alone() {
+fn no_rebuild_is_promised_if_the_whole_rack_is_left_alone() {
     let mut world = World::healthy(3, 6, 1);
     world.script.standbys_report = true;
     world.call(0, Request::PauseBalancer { paused: true }).unwrap();
@@ -542,4 +541,11 @@ fn known_bug_a_rebuild_is_promised_although_the_whole_rack_is_left_alone() {
     let is_promised =
         problems.iter().any(|it| it.remedy.contains("It is rebuilt on another drive"));
     assert!(!is_promised, "status promises a rebuild that no drive can take");
+    assert_says(&world.status(0), "cannot be rebuilt");
+
+    let (groups, discard_newer) = (vec![GroupId(0)], true);
+    let discard = AcceptLoss { groups, discard_newer, ..AcceptLoss::default() };
+    world.call(0, Request::AcceptLoss(discard)).unwrap();
+    world.run(10);
+    assert_eq!(world.groups()[0].counted().count(), 3);
 }

@@ -6,10 +6,12 @@
 use bytes::Bytes;
 use holdfast_block::{Epoch, GroupId, Version};
 use holdfast_map::GroupRecord;
-use holdfast_store::{Change, Store};
-use holdfast_wire::peer::{Delta, Fence, Lineage};
+use holdfast_store::{Change, Refusal, Store};
+use holdfast_wire::peer::{Break, Delta, Fence, FenceRoom, Lineage, Stretch};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
 
 /// The group under which a drive keeps the metadata that belongs to none of its copies.
 pub const OF_THE_DRIVE: GroupId = GroupId(u32::MAX - 1);
@@ -23,6 +25,8 @@ const DELTA: u64 = 3;
 pub const DAMAGE: u64 = 4;
 /// One object in which a scrub has found the copy to differ from another.
 pub const DISAGREEMENT: u64 = 5;
+const STRETCHES: List = List { first: 16, per_row: 2, most: MOST_STRETCHES };
+const BREAKS: List = List { first: 32, per_row: 3, most: Lineage::BREAKS };
 /// Plus a number made from a config and a part of its route.
 pub const ROUTE: u64 = 1 << 48;
 pub const PARTS_PER_CONFIG: u64 = 1 << 8;
@@ -30,7 +34,46 @@ pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-pub const FORMAT: u8 = 6;
+pub const FORMAT: u8 = 7;
+
+/// A lone survivor's delta has a fixed base, so it can leave a stretch behind although there are enough.
+pub const MOST_STRETCHES: usize = 2 * Stretch::MOST;
+
+/// A value that takes several rows. They are written in order, and items only ever move towards the
+/// first, so a cut may repeat an item but loses none.
+struct List {
+    first: u64,
+    per_row: usize,
+    most: usize,
+}
+
+impl List {
+    fn names(&self) -> std::ops::Range<u64> {
+        self.first..self.first + self.most.div_ceil(self.per_row) as u64
+    }
+
+    fn load<T: DeserializeOwned>(&self, store: &Store, group: GroupId) -> Vec<T> {
+        self.names().filter_map(|name| load::<Vec<T>>(store, group, name)).flatten().collect()
+    }
+
+    /// The first `least_rows` are kept even if they are empty.
+    fn save<T: Serialize>(
+        &self,
+        cx: &mut Context,
+        items: &[T],
+        least_rows: usize,
+    ) -> Result<(), Refusal> {
+        let mut rows = items.chunks(self.per_row);
+        for (row, name) in self.names().enumerate() {
+            let value = rows.next().or((row < least_rows).then_some(&[])).map(|it| encode(&it));
+            if cx.local.store.metadata_value(cx.group(), name) != value.as_ref() {
+                cx.submit(Change::Metadata { name, value }, None)?;
+            }
+        }
+        assert!(rows.next().is_none(), "a list fits its rows");
+        Ok(())
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -105,7 +148,16 @@ pub fn activated(store: &Store, group: GroupId) -> Epoch {
 
 /// The history that the copy holds, up to its head.
 pub fn lineage(store: &Store, group: GroupId) -> Lineage {
-    load::<Lineage>(store, group, LINEAGE).unwrap_or_default().extended_to(store.head(group))
+    let lineage = load::<Lineage>(store, group, LINEAGE).unwrap_or_default();
+    lineage.with_breaks(BREAKS.load::<Break>(store, group)).extended_to(store.head(group))
+}
+
+pub fn stretches(store: &Store, group: GroupId) -> Vec<Stretch> {
+    STRETCHES.load(store, group)
+}
+
+pub fn save_stretches(cx: &mut Context, stretches: &[Stretch]) -> Result<(), Refusal> {
+    STRETCHES.save(cx, stretches, 0)
 }
 
 pub fn delta(store: &Store, group: GroupId) -> Option<Delta> {
@@ -116,8 +168,17 @@ pub fn set_delta(delta: Option<Delta>) -> Change {
     Change::Metadata { name: DELTA, value: delta.as_ref().map(encode) }
 }
 
-pub fn set_lineage(lineage: &Lineage) -> Change {
-    set(LINEAGE, lineage)
+/// A drive that is out of rows remembers fewer breaks, since peering must go on.
+pub fn save_lineage(cx: &mut Context, lineage: &Lineage) -> Result<(), Refusal> {
+    let is_there = |&name: &u64| cx.local.store.metadata_value(cx.group(), name).is_some();
+    let room = match cx.local.room_for_fences() {
+        FenceRoom::Full => BREAKS.names().filter(is_there).count().max(1) * BREAKS.per_row,
+        _ => BREAKS.most,
+    };
+    let lineage = lineage.clone().keeping_breaks(room);
+    // This goes first, because it says which breaks are about to be forgotten.
+    cx.submit(set(LINEAGE, &lineage.clone().with_breaks(Vec::new())), None)?;
+    BREAKS.save(cx, lineage.breaks(), 1)
 }
 
 /// A change that only carries a new head.
@@ -170,12 +231,28 @@ mod tests {
     use holdfast_map::{KnownVersions, Route};
 
     use super::*;
+    use crate::context::fixture::{A, B, C, Fixture, record};
+
+    #[test]
+    fn the_largest_values_fit_their_rows() {
+        let end = |back: u32| Epoch { config: u32::MAX, round: u32::MAX - back }.at(u64::MAX);
+        let go_on = |it: Lineage, back| it.resumed_in(end(back).epoch).extended_to(end(back));
+        let lineage = (0..20).rev().fold(Lineage::default(), go_on);
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        save_lineage(&mut it.cx(), &lineage).unwrap();
+        assert_eq!(super::lineage(&it.local.store, GroupId(0)), lineage);
+        let most = [Stretch { base: end(1), through: end(0), config: u32::MAX }; MOST_STRETCHES];
+        save_stretches(&mut it.cx(), &most).unwrap();
+        assert_eq!(stretches(&it.local.store, GroupId(0)), most);
+    }
 
     #[test]
     fn golden_bytes() {
         let names = [HARD_STATE, LINEAGE, NOTHING, DELTA, DAMAGE, ROUTE, PARTS_PER_CONFIG, FENCE];
         let parts = [
             names.map(u64::to_le_bytes).concat(),
+            [STRETCHES.first, BREAKS.first].map(u64::to_le_bytes).concat(),
+            samples::<(Vec<Stretch>, Vec<Break>)>(),
             samples::<(HardState, Lineage, Delta, Fence, KnownVersions)>(),
             samples::<Route>(),
         ];

@@ -2,14 +2,15 @@
 //!
 //! Their witness holds a delta: every block that is newer than some base. A copy that they
 //! left behind holds everything up to that base. The two together are a whole copy. A witness that
-//! has just replaced another has a later base, and the other's delta then fills the gap.
+//! has just replaced another has a later base, and the other's delta then fills the gap. If two have
+//! taken turns, their stretches do.
 //!
 //! Invariant: a successor, once it has been rolled forward, holds every write that was ever reported
 //! durable, even if any one drive is an old image that nothing has exposed.
 
 use holdfast_block::{DriveId, Version};
 use holdfast_map::GroupRecord;
-use holdfast_wire::peer::ReplicaInfo;
+use holdfast_wire::peer::{ReplicaInfo, Stretch};
 
 use super::second::{self, Seconded};
 use super::votes::{exposes, votes};
@@ -120,8 +121,13 @@ pub fn earlier_deltas(
     let &(_, old) = answers.iter().find(|&&(drive, _)| drive == old_copy)?;
     let (mut links, mut through) = (Vec::new(), base);
     while !holds_through(record, old, through) {
-        let reaching = answers.iter().filter(|(_, said)| delta_reaches(record, said, through));
-        let bases = reaching.filter_map(|&(drive, said)| Some((said.delta?.base, drive)));
+        let bases = answers.iter().flat_map(|&(drive, said)| {
+            let of_delta = said.delta.filter(|_| delta_reaches(record, said, through));
+            let reaches =
+                move |it: &&Stretch| it.config >= record.history_from && it.through >= through;
+            let of_stretches = said.stretches.iter().filter(reaches).map(|it| it.base);
+            of_stretches.chain(of_delta.map(|it| it.base)).map(move |base| (base, drive))
+        });
         let (base, drive) = bases.min().filter(|&(base, _)| base < through)?;
         links.extend((drive != old_copy).then_some(Link { drive, base, through }));
         through = base;

@@ -87,6 +87,8 @@ pub struct Stream {
     received: u64,
     /// The group's last operation before this stream, which may be a write that it sends again.
     opened_after: u64,
+    /// The version in the receipt that it was opened with.
+    shown: Version,
     progress: Progress,
     write_blocks: u32,
     pub read_blocks: u32,
@@ -215,6 +217,14 @@ impl Stream {
         }
     }
 
+    /// A lane that writes nothing would otherwise keep its receipt until the group could not check it.
+    fn renew_old_receipt(&self, cx: &mut Context, sequencer: &Sequencer) {
+        if sequencer.lineage().has_break_beyond(self.shown) && !sequencer.is_read_only() {
+            let saved = cx.shared.receipts.sign(cx.group(), sequencer.settled());
+            self.reply(cx, Reply::Progress(Progress { saved, ..self.progress }));
+        }
+    }
+
     fn fence_in(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences) {
         let StreamId { volume, claim, .. } = self.id;
         match fences.get(cx, volume).holder {
@@ -225,6 +235,7 @@ impl Stream {
                 if fences.is_durable(sequencer, volume) {
                     self.state = State::Open;
                     self.reply(cx, opened(sequencer));
+                    self.renew_old_receipt(cx, sequencer);
                 }
             }
             // Only the generation that yielded is known to have stopped reading. A manager's
@@ -313,6 +324,12 @@ impl Streams {
             _ if !is_forgiven && !sequencer.lineage().contains(saved.version) => {
                 self.judge_claim_of_loss(cx, &opening)
             }
+            _ if !is_forgiven && sequencer.lineage().has_forgotten(saved.version) => {
+                let why = "it has been away for so many restarts of a group that its receipt for saved \
+                           writes cannot be checked. Restart it, unless drives were restored from images";
+                cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
+                Closure::Behind
+            }
             _ => return self.replace(cx, sequencer, opening),
         };
         cx.reply(lane, id, Reply::Closed(refusal));
@@ -346,6 +363,7 @@ impl Streams {
             last_numbered: sequencer.last,
             received: 0,
             opened_after: sequencer.last,
+            shown: opening.saved.version,
             progress: Progress {
                 epoch: sequencer.epoch,
                 held: 0,

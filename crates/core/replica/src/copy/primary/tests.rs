@@ -2,12 +2,13 @@ use holdfast_block::GroupId;
 use holdfast_map::{Claim, GatewayId, GroupRecord, Permit, SavedReceipt, Scope};
 use holdfast_wire::Message;
 use holdfast_wire::control::Stall;
-use holdfast_wire::peer::{Body, Lineage, ReplicaInfo};
+use holdfast_wire::peer::{Body, Fence, Holder, Lineage, Order, ReplicaInfo};
 use holdfast_wire::stream::StreamId;
 
 use super::peering::Activated;
 use super::*;
 use crate::context::fixture::{A, B, C, Fixture, record};
+use crate::copy::saved_fences;
 
 const EARLIER: Epoch = Epoch { config: 1, round: 1 };
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
@@ -60,20 +61,99 @@ fn a_receipt_for_writes_that_are_gone_stops_every_volume_in_every_later_epoch() 
     }
 }
 
-/// Every drive went back to the fifth write, and the gateway was cut off while four epochs took writes.
-#[test]
-#[should_panic(expected = "the guest is given older data")]
-fn known_bug_a_receipt_that_is_four_epochs_old_proves_nothing() {
+/// The lineage that the copies are told to follow, if all of them have this one.
+fn after_peering(lineage: Lineage, has_kept_running: bool) -> Lineage {
+    let mut it = Fixture::new(record(&[A, B, C], &[]));
+    let head = lineage.last();
+    let mut primary = Primary::start(&mut it.cx(), head.epoch);
+    let nonce = it.shared.last_nonce;
+    for drive in [A, B, C] {
+        let (activated, unbroken) = (head.epoch, has_kept_running && drive == B);
+        let info = ReplicaInfo {
+            activated,
+            head,
+            lineage: lineage.clone(),
+            unbroken,
+            ..ReplicaInfo::default()
+        };
+        primary.handle_answer(&mut it.cx(), nonce, Answer { drive, incarnation: Some(1), info });
+    }
+    primary.advance(&mut it.cx(), &Damage::default());
+    let told = it.sent().into_iter().find_map(|(_, body)| match body {
+        Body::Order { order: Order::Follow(follow), .. } => Some(follow.lineage),
+        _ => None,
+    });
+    told.expect("they all vote")
+}
+
+/// What a lane with this receipt is told, and whether the group finds itself behind.
+fn showing(saved: Version, lineage: Lineage) -> (Vec<Reply>, bool) {
     let mut it = Fixture::new(record(&[A, B, C], &[]));
     let mut primary = Primary::start(&mut it.cx(), Epoch::ZERO);
-    let opening = opening(1, it.shared.receipts.sign(GroupId(0), SAVED));
+    let opening = opening(1, it.shared.receipts.sign(GroupId(0), saved));
+    let fence = Fence { holder: Holder::Gateway(opening.id.claim), ..Fence::default() };
+    saved_fences::set(&mut it.cx(), opening.id.volume, Some(fence), None).unwrap();
     primary.waiting.insert(opening.id.volume, opening);
-    let later = (2..6).map(|round| Epoch { round, ..EARLIER }.at(1));
-    let lineage = later.fold(Lineage::default().extended_to(EARLIER.at(5)), Lineage::extended_to);
-    let activated = Activated { epoch: EPOCH, lineage, followers: Vec::new() };
-    let sequencer = Sequencer::new(it.shared.now, activated);
+    let epoch = Epoch { round: u32::MAX / 2, ..EPOCH };
+    let sequencer =
+        Sequencer::new(it.shared.now, Activated { epoch, lineage, followers: Vec::new() });
     primary.serve(&mut it.cx(), sequencer);
-    assert!(primary.proven_loss().is_some(), "the guest is given older data");
+    let is_behind = primary.proven_loss().is_some();
+    primary.advance(&mut it.cx(), &Damage::default());
+    let replies = it.shared.post.outgoing.iter().filter_map(|it| match &it.message {
+        Message::ToLane(to) => Some(to.reply.clone()),
+        _ => None,
+    });
+    (replies.collect(), is_behind)
+}
+
+/// Each of so many epochs takes one write.
+fn after_epochs(count: u32, mut lineage: Lineage, has_kept_running: bool) -> Lineage {
+    for _ in 0..count {
+        let epoch = Epoch { round: lineage.last().epoch.round + 1, ..EPOCH };
+        lineage = after_peering(lineage, has_kept_running).extended_to(epoch.at(1));
+    }
+    lineage
+}
+
+fn at_the_fifth_write() -> Lineage {
+    Lineage::default().extended_to(EPOCH.at(5))
+}
+
+/// Every drive went back to the fifth write, and the gateway was cut off while many epochs took writes.
+#[test]
+fn a_receipt_proves_a_loss_however_many_epochs_old_it_is() {
+    let lineage = after_epochs(100, after_epochs(1, at_the_fifth_write(), false), true);
+    assert!(showing(EPOCH.at(9), lineage.clone()).1, "the guest is given older data");
+    assert!(matches!(showing(EPOCH.at(5), lineage).0[..], [Reply::Opened { .. }]));
+}
+
+#[test]
+fn a_receipt_that_can_no_longer_be_checked_stops_only_its_own_lane() {
+    let lineage = after_epochs(Lineage::BREAKS as u32 + 1, at_the_fifth_write(), false);
+    assert_eq!(showing(EPOCH.at(9), lineage), (vec![Reply::Closed(Closure::Behind)], false));
+}
+
+#[test]
+fn an_idle_lane_is_given_a_new_receipt_before_its_own_is_too_old() {
+    let lineage = after_epochs(2, at_the_fifth_write(), false);
+    let (replies, _) = showing(EPOCH.at(5), lineage.clone());
+    let [Reply::Opened { .. }, Reply::Progress(progress)] = replies[..] else {
+        panic!("{replies:?}")
+    };
+    assert_eq!(progress.saved.version, lineage.last());
+}
+
+/// The image is from before the second round, in which a lane was given its receipt.
+#[test]
+fn a_primary_that_has_gone_back_in_time_uses_no_epoch_again() {
+    let epoch_in_start = |starts, above| {
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        it.local.store.set_starts(starts).unwrap();
+        Primary::start(&mut it.cx(), above).epoch()
+    };
+    let first = epoch_in_start(1, Epoch::ZERO);
+    assert!(epoch_in_start(2, first) > epoch_in_start(1, first));
 }
 
 #[test]

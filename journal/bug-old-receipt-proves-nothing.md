@@ -1,0 +1,24 @@
+# A receipt that was four epochs old proved nothing
+
+**How it showed.** By reading, and then with real processes. Every drive of a group goes back in time, and the group takes writes in four more epochs while one gateway is cut off. That gateway's
+[receipt](bug-group-forgets-that-it-is-behind.md) was then believed to be in the history, and its guest read old data. An intact copy that had been off for as long was overwritten.
+
+**The cause.** A lineage remembered where its last four epochs had ended, and gave anything older the benefit of the doubt.
+
+**The fix.** A history can lose a saved write only where it goes on with no copy that has kept running. Such a place is a **break**, and a lineage keeps its breaks however many epochs follow.
+It has room for 24. Beyond those it no longer guesses:
+
+- A gateway with an older receipt is refused, and the refusal is logged with its remedy. The group serves its other gateways. A lane that is connected is given a new receipt whenever it opens a stream after
+  a break, so only one that was cut off for all 24 is affected.
+- An older copy is left alone.
+
+**A second hole** turned up on the way. A primary that had gone back in time used its forgotten rounds again, so a new write could get the version in a receipt. Rounds now begin at a multiple of the drive's count of starts, which etcd keeps.
+
+**What would not do.** A longer list of epochs, with a refusal beyond it. A group can go through dozens of epochs in a bad minute, so that would stop guests after an ordinary partition. Breaks take a restart of all of a group's copies,
+with writes between them.
+
+**Tests.** The planted bugs are `break-is-not-recorded`, `unchecked-receipt-is-believed`, `idle-receipt-is-not-renewed`, `forgotten-copy-is-overwritten` and `rounds-are-used-again`.
+The models have no receipts, so the rule is in none of them.
+
+**The cost.** One row of metadata for each copy, and up to eight after many power cuts. A drive that is out of rows keeps as few as three breaks. An epoch takes two more bytes in a message.
+A gateway that was cut off for 24 breaks must be restarted, and a member that was off for as many needs `accept-loss --discard-newer`, even if nothing was lost. The wire protocol and the copies' metadata changed.

@@ -41,6 +41,12 @@ pub trait Host: Send {
 
     fn remove_resident(&mut self, resident: Resident);
 
+    /// The volume that a client over TCP has been given for this bare name, if any has.
+    fn meaning_of(&self, name: &str) -> Option<VolumeId>;
+
+    /// The name must have no meaning yet. It fails if too many have.
+    fn give_meaning(&mut self, name: &str, volume: VolumeId) -> io::Result<()>;
+
     /// True when in doubt.
     fn is_running(&self, guest: GuestId) -> bool;
 
@@ -127,6 +133,9 @@ pub trait Region: Send {
     /// New bytes are zero, and once this succeeds storing to them cannot fail. The length is at
     /// most [`Limits::region_bytes`](crate::Limits::region_bytes).
     fn resize(&mut self, length: usize) -> io::Result<()>;
+
+    /// Until this has succeeded, the next process does not find the bytes that were added.
+    fn confirm_length(&mut self) -> io::Result<()>;
 
     fn read(&self, offset: usize, into: &mut [u8]);
 

@@ -18,6 +18,14 @@ takes three serving copies that lack no block. If one lacks a block, the drive i
 processes. The planted bugs are `dark-drive-erases-unreleased`, `release-ignores-the-copies`, `let-go-drive-is-not-asked` and `returned-drive-is-not-needed`. The simulator's exemption is gone.
 
 **The cost.** A returning drive keeps its old copies for one more report, or for as long as their groups are short of a copy. One that was never whole gives way if the drive is short of room.
-The wire protocol changed.
+The wire protocol and the map's records changed.
 
-**Its limits.** The gate knows only of damage that some read or scrub has met, as for any other erasure. While the drive is dark, status cannot know that it has the block.
+**Its limits.** The gate knows only of damage that some read or scrub has met, as for any other erasure. Status remembers six dark drives for each group.
+
+**The review** wrote the simulator's plot `drive-that-was-let-go-returns`, and 26 of 100 seeds failed. All four findings are mended.
+
+- The returning drive was often named a standby before it had said what it holds, and then erased that by a standby's rules. A standby that holds something and has no term now waits for a
+  release too (`let-go-standby-erases`). It can still be a witness, and then proves its blocks like any old copy.
+- Until the drive had been taken back, status advised overwriting the block. The record now notes such a drive while it is dark, for that advice alone (`let-go-drive-is-passed-over`).
+- After `accept-loss` the three new copies were sound, so what may have been the last copy of all the old data was released. It is now left alone until an operator gives it up (`old-copy-is-released-after-a-loss`).
+- By reading: a copy that is kept could fill the only drive that can take the third copy. That drive is now taken back. This has no test of its own.

@@ -10,15 +10,15 @@ It has room for 24. Beyond those it no longer guesses:
 
 - A gateway with an older receipt is refused, and the refusal is logged with its remedy. The group serves its other gateways. A lane that is connected is given a new receipt whenever it opens a stream after
   a break, so only one that was cut off for all 24 is affected.
-- An older copy is left alone.
+- An older copy compares all its blocks. It is left alone if its source has an older block in the place of one that it knows to be saved, and no merge explains that.
 
 **A second hole** turned up on the way. A primary that had gone back in time used its forgotten rounds again, so a new write could get the version in a receipt. Rounds now begin at a multiple of the drive's count of starts, which etcd keeps.
 
 **What would not do.** A longer list of epochs, with a refusal beyond it. A group can go through dozens of epochs in a bad minute, so that would stop guests after an ordinary partition. Breaks take a restart of all of a group's copies,
-with writes between them.
+with writes between them. We first left every older copy alone, and the simulator, which cuts the power hundreds of times while one drive is away, raised that false alarm at once.
 
 **Tests.** The planted bugs are `break-is-not-recorded`, `unchecked-receipt-is-believed`, `idle-receipt-is-not-renewed`, `forgotten-copy-is-overwritten` and `rounds-are-used-again`.
 The models have no receipts, so the rule is in none of them.
 
 **The cost.** One row of metadata for each copy, and up to eight after many power cuts. A drive that is out of rows keeps as few as three breaks. An epoch takes two more bytes in a message.
-A gateway that was cut off for 24 breaks must be restarted, and a member that was off for as many needs `accept-loss --discard-newer`, even if nothing was lost. The wire protocol and the copies' metadata changed.
+A gateway that was cut off for 24 breaks must be restarted, even if nothing was lost. A member that was off for as many compares every object. The wire protocol and the copies' metadata changed.

@@ -13,6 +13,9 @@ the deltas of earlier witnesses. A stretch goes once the drive's delta reaches b
 **Tests.** The model of witnesses holds when two take turns, and fails without `WitnessKeepsItsStretches` or `StretchEndsAtTheGap`. The planted bugs are `witness-forgets-its-stretch`,
 `stretch-covers-the-gap` and `last-stretch-is-forgotten`.
 
+A wider search of the model, too slow for the suite, failed on the model's own rule for erasing a standby. It took a witness's unsaved write as proof that the witness had served. The code
+asks for a settled one.
+
 **The cost.** Up to four rows of metadata on a witness. If one is named a sixth time without ever having widened its delta, guests wait for all that it has missed, or until it is replaced for being late.
 The wire protocol and the copies' metadata changed.
 

@@ -72,6 +72,9 @@ pub struct GroupRecord {
     /// The drives that were away when an operator trusted a survivor or accepted a loss, and those that
     /// have returned with saved writes which the group lacks.
     pub overruled: Vec<Overruled>,
+    /// The last few drives that were away when they were taken off the record, and may still have their
+    /// copies. Only advice to an operator depends on this.
+    pub let_go: Vec<DriveId>,
 }
 
 /// One member takes another's place. `from` stays counted until the group serves with `to`.
@@ -160,6 +163,7 @@ impl GroupRecord {
             has_no_old_copy: false,
             lost: None,
             overruled: Vec::new(),
+            let_go: Vec::new(),
         }
     }
 

@@ -318,9 +318,12 @@ pub enum CopyState {
     /// It holds saved writes that an operator has had the group go on without. It takes no part in the
     /// group, and is neither overwritten nor erased, until an operator gives those up.
     LeftAlone,
-    /// The group no longer lists the drive, which keeps what it has until a manager releases it.
+    /// The record no longer says that the drive holds anything, though it may have been named a standby
+    /// since. It keeps what it has until a manager releases it.
     LetGo {
         was_whole: bool,
+        /// The record's `history_from` when it was last whole.
+        history_from: u32,
     },
     /// Between epochs, which normally takes milliseconds.
     Peering,

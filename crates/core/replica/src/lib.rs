@@ -15,6 +15,7 @@ mod shard;
 
 pub use catalog::FORMAT as CATALOG_FORMAT;
 pub use config::{Config, Timing};
+pub use copy::metadata::list_rows;
 pub use copy::metadata::{FORMAT as METADATA_FORMAT, activated};
 pub use copy::saved_routes::count as route_rows;
 pub use drive::{Activity, Claims, Recover, recover_in_place};

@@ -360,7 +360,7 @@ fn a_drive_that_was_let_go_while_dark_brings_back_a_block_that_was_lost_meanwhil
         scene.corrupt_if_held(drive, &[LOST])?;
     }
     scene.cluster.run("scrub")?;
-    scene.await_problem(&["has no good copy"])?;
+    scene.await_problem(&["a drive that is away may have it"])?;
     scene.cluster.start(&[&name])?;
     eventually("the repair", || Ok(scene.cluster.status()?.lost_blocks.is_empty().then_some(())))?;
     scene.cluster.wait_healthy()?;

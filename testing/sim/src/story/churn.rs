@@ -7,7 +7,7 @@ use holdfast_block::OBJECT_BYTES;
 use holdfast_drive::sim::{Image, Latency};
 use holdfast_manager::LIMP_WINDOW;
 use holdfast_manager::api::{Attach, NewVolume, Request, VolumeInfo, VolumeState};
-use holdfast_replica::{Timing, route_rows};
+use holdfast_replica::{Timing, list_rows, route_rows};
 use holdfast_store::Store;
 
 use crate::Failure;
@@ -66,8 +66,9 @@ impl World<'_> {
         for group in self.groups().into_iter().map(|record| record.id) {
             let is_here = |&disk: &usize| self.disks[disk].info.groups.contains(&group);
             let live = self.live_disks().into_iter().filter(is_here).count();
-            let beside_route =
-                |store: &Store| store.metadata(group).count() - route_rows(store, group);
+            let beside_route = |store: &Store| {
+                store.metadata(group).count() - route_rows(store, group) - list_rows(store, group)
+            };
             let rows = self.stores().map(beside_route).max().unwrap_or(0);
             if rows > FIXED_ROWS + 2 * live {
                 let details = format!("{group} has {rows} rows of metadata for {live} volumes");

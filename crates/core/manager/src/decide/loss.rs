@@ -12,7 +12,7 @@ use holdfast_wire::control::{CopyState, Stall};
 
 use super::placement::Placer;
 use super::rebuild::racks;
-use super::{Step, affected};
+use super::{Step, affected, erasure};
 use crate::api::{AcceptLoss, Affected, DriveCondition, Error, ErrorKind};
 use crate::fleet::View;
 use crate::mirror::{Edit, Record};
@@ -159,7 +159,16 @@ pub fn protect_newer_copies(view: View, group: &GroupRecord, next: &mut GroupRec
         view.copy(group, drive) == Some(&CopyState::LeftAlone)
             && group.overruled.iter().all(|it| it.drive != drive)
     };
+    // Such a copy may have taken operations of this config before it found out.
+    next.config = group.config + 1;
     next.overrule(group.members.iter().map(|member| member.drive).filter(is_new), Version::ZERO);
+    // Such a copy may be the last of all the data that was given up.
+    if group.lost.is_some() {
+        let old = erasure::let_go(view, group).filter(|(_, copy)| copy.predates_a_loss(group));
+        let is_named = |drive| group.overruled.iter().any(|it| it.drive == drive);
+        next.overrule(old.map(|(drive, _)| drive).filter(|&it| !is_named(it)), Version::ZERO);
+    }
+    next.config = group.config;
 }
 
 /// Lets those copies be overwritten or erased. It marks nothing as lost, and spares any other that

@@ -76,10 +76,7 @@ pub fn review<'a>(
         // The others could confirm a copy of etcd and go on. A member that was added meanwhile would
         // then have a history of its own, and leave a rebuild of the map in doubt.
         if *has_write_quorum.get_or_init(|| view.has_quorum(Quorum::Write)) {
-            match erasure::to_take_back(view, group) {
-                Some(member) => next.members.push(member),
-                None => _ = add_member(view, &mut next, (&gone, &kept), placer),
-            }
+            find_member(view, &mut next, (&gone, &kept), placer);
         }
         standbys.replace_silent(config, &mut next, group);
     }
@@ -148,6 +145,27 @@ fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord) -> bool {
     !group.witnesses.is_empty()
         && old.all(|member| is_gone(member.drive))
         && (group.has_no_old_copy || is_owed())
+}
+
+/// A drive that was let go comes first if it may have a lost block. Otherwise it comes last, for when
+/// its own old copy leaves no room for a new one.
+fn find_member<'a>(
+    view: View<'a>,
+    next: &mut GroupRecord,
+    members @ (_, kept): (&[Member], &[Member]),
+    placer: &mut Option<Placer<'a>>,
+) {
+    if (erasure::is_damaged(view, next) && erasure::take_back(view, next, |_| true))
+        || add_member(view, next, members, placer).is_some()
+    {
+        return;
+    }
+    let taken = racks(view, kept.iter().map(|member| member.drive));
+    if taken.len() < COPIES && view.is_serving(next) {
+        erasure::take_back(view, next, |drive| {
+            !taken.contains(view.map.rack(drive)) && view.map.duty(drive) == Duty::InService
+        });
+    }
 }
 
 fn add_member<'a>(

@@ -120,7 +120,9 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     }
     let mut followers = group.counted().filter(|&drive| drive != group.primary);
     let following = followers.all(|drive| view.copy(group, drive) == Some(&CopyState::Following));
-    if following && rebuild::is_whole(view, group) && !group.open_vote {
+    let is_taking_back =
+        erasure::is_damaged(view, group) && erasure::let_go(view, group).next().is_some();
+    if following && rebuild::is_whole(view, group) && !group.open_vote && !is_taking_back {
         return Verdict::Healthy;
     } else if group.counted().count() == 1 {
         return Verdict::OneWholeCopy;

@@ -13,12 +13,18 @@ use crate::fleet::View;
 
 pub fn examine(view: View, status: &mut Status) {
     let bays = || view.reports().flat_map(|(_, report)| &report.drives);
-    let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>)>::new();
+    let mut let_go = BTreeMap::<_, Vec<_>>::new();
+    let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<DriveId>)>::new();
     for (bay, loss) in bays().flat_map(|bay| bay.losses.iter().map(move |loss| (bay, loss))) {
         if let Some(volume) = view.map.volumes.get(&loss.volume) {
             let (offsets, unasked) = by_volume.entry(&volume.spec.name).or_default();
             offsets.insert(loss.block.saturating_mul(BLOCK_BYTES as u64));
             unasked.extend(erasure::unasked(view, bay, loss.group));
+            let kept = let_go.entry(loss.group).or_insert_with(|| {
+                let group = view.map.groups.get(&loss.group).into_iter();
+                group.flat_map(|it| erasure::unreleased(view, it)).collect()
+            });
+            unasked.extend(&*kept);
         }
     }
     for (volume, (offsets, unasked)) in by_volume {

@@ -4,7 +4,7 @@
 //! proportion to the report, never to the cluster.
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{Endpoint, LaneId, ShardId};
+use holdfast_map::{Endpoint, GroupRecord, LaneId, ShardId};
 use holdfast_wire::control::{
     CopyReport, CopyState, DriveReport, DriveState, Headroom, Report, Stall, VolumeReport,
     VolumeState,
@@ -82,10 +82,9 @@ impl Manager {
                 self.begin(now, Job::Doubt(Evidence::Config(copy.group, known)));
                 continue;
             }
-            if let CopyState::LetGo { was_whole } = copy.state {
+            if let Some(let_go) = erasure::as_let_go(copy) {
                 let group = self.map.groups.get(&copy.group);
-                match group.filter(|it| erasure::may_release(self.view(now), it, drive, was_whole))
-                {
+                match group.filter(|it| erasure::may_release(self.view(now), it, drive, let_go)) {
                     Some(group) => orders.releases.extend([(drive, group.id, group.config)]),
                     None => self.upkeep.review(copy.group),
                 }
@@ -120,9 +119,12 @@ impl Manager {
     ) -> impl Iterator<Item = GroupId> {
         let is_unknown =
             |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group).is_err();
+        let is_named = move |group: &GroupRecord| {
+            group.lists(drive) || group.overruled.iter().any(|it| it.drive == drive)
+        };
         let is_stranger = move |it: &CopyReport| {
             matches!(it.state, CopyState::LetGo { .. })
-                && self.map.groups.get(&it.group).is_none_or(|group| !group.lists(drive))
+                && self.map.groups.get(&it.group).is_none_or(|group| !is_named(group))
         };
         let old = report.copies.iter().filter(|it| it.route < self.map.summary(it.group).freshness);
         let old = old.filter(move |it| !is_stranger(it));

@@ -1,7 +1,7 @@
 //! A drive that may hold the last good copy of a block stays in its group's record.
 
 use holdfast_block::{DriveId, Epoch, GroupId};
-use holdfast_manager::api::{Place, PlaceKind, Request};
+use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request};
 use holdfast_map::{Endpoint, Proposal};
 use holdfast_wire::control::{CopyState, Loss, ToManager};
 
@@ -222,4 +222,44 @@ fn a_drive_that_was_let_go_while_dark_is_taken_back_until_it_has_been_asked_for_
     world.run(5);
     assert!(world.servers[0].bays[0].kept.is_empty());
     assert!(world.groups()[group.0 as usize].member(drive).is_none());
+}
+
+/// With half of the servers dark no member is added, so the drive cannot be taken back yet.
+#[test]
+fn nobody_is_told_to_overwrite_a_block_that_a_drive_which_was_let_go_may_have() {
+    let (mut world, drive, group) = let_go_while_dark();
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    let counted = servers_counted_in(&world, group);
+    for (index, server) in world.servers.iter_mut().enumerate() {
+        server.bays[0].losses.extend(counted.contains(&index).then_some(Loss {
+            group,
+            volume,
+            block: 3,
+        }));
+        server.up = counted.contains(&index);
+    }
+    world.run(3);
+    assert_says(&world.status(0), "a drive that is away may have it");
+    world.servers[0].up = true;
+    world.run(3);
+    assert!(world.groups()[group.0 as usize].member(drive).is_none());
+    assert_says(&world.status(0), "not every drive has been asked");
+}
+
+#[test]
+fn a_copy_that_was_let_go_before_a_loss_was_accepted_is_left_to_an_operator() {
+    let (mut world, drive, group) = let_go_while_dark();
+    for server in servers_counted_in(&world, group) {
+        world.servers[server].bays[0] = Bay::blank(DriveId(9000 + server as u64));
+    }
+    world.run(5);
+    let loss = AcceptLoss { groups: vec![group], ..AcceptLoss::default() };
+    world.call(0, Request::AcceptLoss(loss)).unwrap();
+    world.run(GRACE_S + 20);
+    assert_eq!(world.groups()[group.0 as usize].counted().count(), 3);
+    world.servers[0].up = true;
+    world.run(5);
+    assert!(world.servers[0].bays[0].kept.contains(&group));
+    let record = world.groups().remove(group.0 as usize);
+    assert!(record.has_overruled(drive, Epoch { config: 1, round: 1 }.at(1), 1));
 }

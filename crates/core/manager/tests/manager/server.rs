@@ -257,7 +257,7 @@ impl Server {
             let report = |&group| CopyReport {
                 group,
                 route: (0, 0),
-                state: CopyState::LetGo { was_whole: true },
+                state: CopyState::LetGo { was_whole: true, history_from: 1 },
                 head: Default::default(),
                 blocks: 0,
                 stands_in: false,

@@ -152,6 +152,12 @@ pub fn lineage(store: &Store, group: GroupId) -> Lineage {
     lineage.with_breaks(BREAKS.load::<Break>(store, group)).extended_to(store.head(group))
 }
 
+/// How many rows the copy's breaks and stretches take. Both lists are bounded.
+pub fn list_rows(store: &Store, group: GroupId) -> usize {
+    let names = BREAKS.names().chain(STRETCHES.names());
+    names.filter(|&name| store.metadata_value(group, name).is_some()).count()
+}
+
 pub fn stretches(store: &Store, group: GroupId) -> Vec<Stretch> {
     STRETCHES.load(store, group)
 }

@@ -25,7 +25,7 @@ impl Standby {
 
     /// Says whether it holds something that it may now erase.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        if !cx.local.store.has_group(cx.group()) || is_the_third_copy(cx) {
+        if !cx.local.store.has_group(cx.group()) || was_let_go(cx) || is_the_third_copy(cx) {
             self.poll = None;
             return false;
         }
@@ -38,11 +38,17 @@ impl Standby {
     }
 }
 
+/// Whether it holds something that the record has forgotten. No copy would ask it for that, so it
+/// waits until a manager releases it.
+pub fn was_let_go(cx: &Context) -> bool {
+    cx.local.store.has_group(cx.group()) && !cx.route.record.may_hold_blocks(cx.me())
+}
+
 fn is_the_third_copy(cx: &Context) -> bool {
     let record = &cx.route.record;
     let has_room =
         cx.local.has_room_to_witness(cx.now()) && cx.local.headroom() == Headroom::Enough;
-    !record.is_counted_in_three_racks() && record.may_hold_blocks(cx.me()) && has_room
+    !record.is_counted_in_three_racks() && has_room
 }
 
 fn is_needed(cx: &Context, poll: &PrepareRound) -> bool {

@@ -122,10 +122,10 @@ impl Damage {
         unasked.filter(|&drive| record.may_hold_blocks(drive)).collect()
     }
 
-    /// An uncounted member may have just been taken back, with blocks that nobody has asked it for.
+    /// A drive may have just been taken back, with blocks that nobody has asked it for.
     pub fn note_members(&mut self, record: &GroupRecord) {
         if self.has_lost_blocks() {
-            let members = record.members.iter().map(|member| member.drive);
+            let members = record.drives().filter(|&drive| record.may_hold_blocks(drive));
             self.unasked.extend(members.filter(|&drive| !record.counts(drive)));
         }
     }

@@ -18,7 +18,7 @@ use crate::Config;
 use crate::fleet::View;
 
 /// They go in one swap, which etcd limits.
-const MOST_AT_ONCE: usize = 100;
+pub const MOST_AT_ONCE: usize = 100;
 
 /// The most pressing thing to do. The records are the groups' next.
 pub enum Need {
@@ -67,6 +67,9 @@ pub fn need(view: View, config: &Config) -> Need {
     }
     if groups.is_empty() && !is_moving {
         groups = leads::even_out(view);
+    }
+    if let Some(copysets) = copysets.filter(|_| groups.is_empty() && !is_moving) {
+        groups = leads::spread_supplies(view, copysets.most_groups_between_servers() * 3 / 4);
     }
     match (groups.is_empty(), is_moving) {
         (false, _) => Need::Even(groups),

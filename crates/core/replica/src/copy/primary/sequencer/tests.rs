@@ -9,6 +9,7 @@ use crate::copy::member::Damage;
 use crate::copy::prepare_round::Answer;
 use crate::copy::primary::cataloguer::Cataloguer;
 use crate::copy::primary::checks::Checks;
+use crate::copy::primary::layer_merge::copy_some;
 use crate::copy::primary::need::{Need, Survey};
 use crate::copy::primary::roster::Roster;
 
@@ -116,7 +117,7 @@ fn an_ack_that_cannot_be_true_is_ignored() {
 fn the_group_has_the_room_of_its_fullest_awaited_drive() {
     let mut rig = Rig::new(&[A, B]);
     for (drive, room, share) in [(B, Room::Reclaiming, 7), (C, Room::Full, 0)] {
-        let reserve = Reserve { size: 100, left: share, groups: 1 };
+        let reserve = Reserve { size: 100, for_a_merge: 0, left: share, groups: 1 };
         rig.hear(drive, |ack| (ack.room, ack.reserve, ack.credits) = (room, Some(reserve), 0));
         assert_eq!(rig.sequencer.room(), Room::Reclaiming);
         assert_eq!(rig.sequencer.allowance(Tier::Freeing), Some(Allowance { blocks: 7, share: 7 }));
@@ -322,7 +323,7 @@ fn a_trim_counts_as_freeing_only_over_data_of_its_own_layer() {
 impl Rig {
     /// `B` is full, has granted nothing, and has so much of a reserve of 400 blocks left.
     fn hear_of_reserve(&mut self, left: u64) {
-        let reserve = Some(Reserve { size: 400, left, groups: 1 });
+        let reserve = Some(Reserve { size: 400, for_a_merge: 0, left, groups: 1 });
         self.hear(B, |ack| (ack.room, ack.reserve, ack.credits) = (Room::Full, reserve, 0));
     }
 }
@@ -375,7 +376,7 @@ fn groups_that_ask_at_once_for_what_each_heard_was_left_do_not_spend_the_last_of
         rig.hear_of_reserve(128);
         assert!(rig.sequencer.allowance(Tier::Upkeep).unwrap().blocks >= 64);
         left -= 64;
-        let reserve = Some(Reserve { size: 400, left, groups: 2 });
+        let reserve = Some(Reserve { size: 400, for_a_merge: 0, left, groups: 2 });
         rig.hear(B, |ack| (ack.credits, ack.reserve) = (64, reserve));
         rig.sequencer.allowance(Tier::Upkeep).unwrap().blocks.min(64)
     });
@@ -392,6 +393,29 @@ fn a_request_that_a_full_drive_cannot_grant_holds_up_no_smaller_one() {
         rig.follower(B).wanted
     });
     assert_eq!(asked, [64, 1, 1]);
+}
+
+#[test]
+fn a_merge_takes_room_for_a_whole_object_or_for_none_of_it() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.hear(A, |ack| ack.credits = 1000);
+    let data =
+        holdfast_block::Content::Data { checksum: Default::default(), bytes: Default::default() };
+    let mut blocks: VecDeque<_> = (0..200).map(|index| (index, data.clone())).collect();
+    let (object, mut cramped_since) = (trim_of(1, 0, 0, 1).extent.object, None);
+    let mut step = |rig: &mut Rig, left, credits| {
+        rig.hear_of_reserve(left);
+        rig.hear(B, |ack| ack.credits = credits);
+        copy_some(&mut rig.it.cx(), &mut rig.sequencer, object, &mut blocks, &mut cramped_since)
+    };
+    assert!(!step(&mut rig, 100, 64), "it took room for a part");
+    assert!(!step(&mut rig, 300, 64) && rig.follower(B).wanted == 200);
+    assert!(step(&mut rig, 100, 200));
+
+    // Something else has used the room, and nothing comes back.
+    assert!(!step(&mut rig, 10, 128));
+    rig.it.pass(Duration::from_secs(2));
+    assert!(step(&mut rig, 10, 128));
 }
 
 #[test]

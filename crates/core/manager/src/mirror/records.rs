@@ -57,6 +57,7 @@ pub enum Saving {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most records are groups")]
 pub enum Record {
     Drive(DriveId, DriveRecord),
     Group(GroupRecord),

@@ -30,6 +30,9 @@
 bugs `request-is-left-behind-unseen` and `stalled-export-goes-unnamed`. In every profile, the simulator now fails if a guest or one of six commands has waited 13 s with no fault in force, and a manager with a current
 map does not name it (`story/waits.rs`). That catches `gateway-reports-no-stall`. Guests often wait that long there. Commands seldom do, so their half mostly guards against future bugs.
 
+**The review** asked whether a deep queue behind a volume's own rate limit would now be a critical problem. It is only a note while the volume runs at over half of that limit, and its groups
+serve (`a_long_wait_behind_a_volumes_own_limit_is_only_a_note`).
+
 **The cost.** A few more notes in `status` while merges, deletes and scrubs are under way.
 
 **What is left.** Each lane names only its ten longest stalls. A gateway does not say which primary it cannot reach; its log does.

@@ -4,11 +4,13 @@
 //! even when every group and drive is well. A command's wait is a note, since most last a moment.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use holdfast_block::GroupId;
 use holdfast_map::{GatewayId, RateLimits};
 use holdfast_wire::catalog::Subject;
+use holdfast_wire::traffic::VolumeTraffic;
 
 use super::some;
 use crate::api::{DriveCondition, Status, VolumeState};
@@ -94,12 +96,16 @@ fn awaited_by_handover(view: View, volume: &VolumeRecord) -> Option<String> {
 
 /// A gateway may serve a volume as its owner, for a guest that is migrating, or as a snapshot's export.
 fn examine_guests(view: View, status: &mut Status) {
-    let mut by_cause = BTreeMap::<_, BTreeSet<_>>::new();
+    let (mut by_cause, mut throttled) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
     for (lane, traffic) in view.traffic_by_lane() {
         for stalled in traffic.busiest.iter().filter(|it| it.stalled_for >= Some(LONG)) {
             let Some(volume) = view.map.served_as(lane.gateway, stalled.volume) else { continue };
             let snapshot = volume.history.exported_as(stalled.volume);
             let name = &volume.spec.name;
+            if snapshot.is_none() && is_throttled(view, volume, stalled) {
+                throttled.insert(name);
+                continue;
+            }
             by_cause
                 .entry(why_guests_wait(view, volume, lane.gateway, snapshot.is_some()))
                 .or_default()
@@ -111,10 +117,25 @@ fn examine_guests(view: View, status: &mut Status) {
         let cause = why_guests_wait(view, volume, lane.gateway, false);
         by_cause.entry(cause).or_default().insert(volume.spec.name.clone());
     }
+    if !throttled.is_empty() {
+        let names = some("volume", &Vec::from_iter(throttled));
+        status.notes.push(format!("Some requests of {names} wait long, probably for rate limits."));
+    }
     for ((cause, remedy), names) in by_cause {
         let names = some("volume", &Vec::from_iter(names));
         status.critical(format!("The guests of {names} get no answers: {cause}."), remedy);
     }
+}
+
+/// A deep queue behind a low limit is no fault. The figures are of one second, so they are uneven.
+fn is_throttled(view: View, volume: &VolumeRecord, traffic: &VolumeTraffic) -> bool {
+    let (RateLimits { iops, bytes_per_second }, done) = (volume.spec.limits, traffic.per_second);
+    let bytes = done.read_bytes.saturating_add(done.written_bytes);
+    let is_near =
+        |limit: Option<NonZeroU64>, rate: u64| limit.is_some_and(|it| rate > it.get() / 2);
+    let is_serving = |id| view.map.groups.get(id).is_some_and(|it| view.is_serving(it));
+    (is_near(iops, done.requests()) || is_near(bytes_per_second, bytes))
+        && volume.spec.groups.iter().all(is_serving)
 }
 
 fn is_short_of_memory(view: View, volume: &VolumeRecord) -> bool {

@@ -3,7 +3,7 @@
 //! Invariant: one batch is under way at a time, so each is planned from a map that shows the last,
 //! and it is small enough that a proposal never waits long behind it. Rebuilds go first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
@@ -18,7 +18,7 @@ use crate::decide::standbys::Candidates;
 use crate::decide::{elections, erasure, limps, notices, rebuild};
 use crate::etcd::{Priority, Revision};
 use crate::fleet::View;
-use crate::mirror::{Edit, Key, Mirror, Record};
+use crate::mirror::{Edit, Key, Mirror, Record, shuffle};
 
 const BATCH: usize = 480;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
@@ -34,6 +34,8 @@ pub struct Upkeep {
     /// Groups that a report has shown to be stalled or irregular.
     to_review: BTreeSet<GroupId>,
     review_at: Time,
+    /// The groups that the last review would have given a new member, each with its config then.
+    growing: BTreeMap<GroupId, u32>,
     /// The group whose standbys are looked at next, and when.
     next_standbys: (GroupId, Time),
     limps_at: Time,
@@ -55,6 +57,7 @@ impl Upkeep {
         Self {
             to_review: BTreeSet::new(),
             review_at: now,
+            growing: BTreeMap::new(),
             next_standbys: (GroupId(0), now),
             limps_at: now,
             election_at: now,
@@ -125,25 +128,39 @@ impl Manager {
     fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         let (mut batch, mut shared) = (Vec::new(), rebuild::Batch::new(view));
-        let mut grown = Vec::new();
-        if now >= self.upkeep.review_at {
-            for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
-                let Some(group) = self.map.groups.get(&id) else { continue };
-                match rebuild::review(view, &self.config, group, &mut shared) {
-                    Some(next) if takes_room(group, &next) => grown.push(view.succeed(next)),
-                    Some(next) => batch.push(self.map.put(Record::Group(view.succeed(next)))),
-                    None => {}
+        if now < self.upkeep.review_at {
+            return batch;
+        }
+        // A change to any one group fails their whole swap. So those that have changed since the last
+        // plan go after the others, or one that kept changing would hold up every rebuild.
+        let (mut steady, mut changed) = (Vec::new(), Vec::new());
+        let last_plan = std::mem::take(&mut self.upkeep.growing);
+        for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
+            let Some(group) = self.map.groups.get(&id) else { continue };
+            match rebuild::review(view, &self.config, group, &mut shared) {
+                Some(next) if takes_room(group, &next) => {
+                    self.upkeep.growing.insert(id, group.config);
+                    let has_changed = last_plan.get(&id).is_some_and(|&it| it != group.config);
+                    if has_changed { &mut changed } else { &mut steady }.push(view.succeed(next));
                 }
-                if grown.len() == balance::MOST_AT_ONCE {
-                    break;
-                }
+                Some(next) => batch.push(self.map.put(Record::Group(view.succeed(next)))),
+                None => {}
             }
-            if self.upkeep.to_review.is_empty() {
-                self.upkeep.review_at = now + REVIEW_PERIOD;
+            if steady.len() == balance::MOST_AT_ONCE {
+                break;
             }
         }
-        // A change to any one of them fails the whole swap, so they do not wait for another report.
-        self.upkeep.to_review.extend(grown.iter().map(|group| group.id));
+        if self.upkeep.to_review.is_empty() {
+            self.upkeep.review_at = now + REVIEW_PERIOD;
+        }
+        // If the swap fails, they do not wait for another report.
+        self.upkeep.to_review.extend(self.upkeep.growing.keys());
+        // Failing those, any one of the others. It cannot be told which of them will change again.
+        let lot = shuffle(now.0, 0) as usize % changed.len().max(1);
+        let grown = match steady.is_empty() {
+            true => Vec::from_iter(changed.into_iter().nth(lot)),
+            false => steady,
+        };
         batch.extend((!grown.is_empty()).then(|| give_out_room(&self.map, grown)));
         batch
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::Config;
 use holdfast_manager::api::{Place, PlaceKind, Request};
-use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::{GroupRecord, RackId};
 use holdfast_wire::control::DriveState;
 
@@ -287,13 +286,7 @@ fn no_server_supplies_too_much_of_the_rebuild_of_one_that_it_has_many_groups_in_
             group.members[1..].sort_by_key(|it| it.drive != second);
             (group.primary, group.config) = (group.members[0].drive, group.config + 1);
             group.standbys.clear();
-            let key = format!("holdfast/groups/{}", group.id.0);
-            let format_and_kind = fleet.world.etcd.entries[&key].value[..2].to_vec();
-            let value = Some(postcard::to_extend(&*group, format_and_kind).unwrap());
-            fleet
-                .world
-                .etcd
-                .transact(&[Swap { guards: vec![], writes: vec![Change { key, value }] }]);
+            fleet.world.put_group(group);
         }
     }
     fleet.world.tick();

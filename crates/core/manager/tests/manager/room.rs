@@ -256,3 +256,22 @@ fn a_copy_that_is_made_between_two_reports_keeps_its_room() {
         "a finished copy's room is given out again: a drive is {finished}% full"
     );
 }
+
+/// Rebuilds share a swap. This group's record changes between every plan and its transaction.
+#[test]
+fn a_group_that_keeps_changing_holds_up_no_other_rebuild() {
+    let mut world = filled(4, 10);
+    world.managers.truncate(1);
+    (world.script.slow_catch_up, world.servers[3].up) = (true, false);
+    world.run(GRACE_S - 2);
+    let short: Vec<_> = world.groups().into_iter().filter(|it| it.counted().count() < 3).collect();
+    let mut restless = short[0].clone();
+    for _ in 0..500 {
+        restless.config += 1;
+        world.put_group(&restless);
+        world.tick();
+    }
+    let groups = world.groups();
+    let waiting = short[1..].iter().filter(|it| groups[it.id.0 as usize].members.len() < 4);
+    assert_eq!(waiting.count(), 0);
+}

@@ -6,10 +6,10 @@ use holdfast_manager::api::{
     Response, ScrubRound,
 };
 use holdfast_manager::etcd;
-use holdfast_map::Endpoint;
+use holdfast_map::{Endpoint, RateLimits};
 use holdfast_wire::Node;
 use holdfast_wire::control::{LaneReport, Loss, ToManager};
-use holdfast_wire::traffic::{Traffic, VolumeTraffic};
+use holdfast_wire::traffic::{Counts, Traffic, VolumeTraffic};
 
 use crate::server::{Bay, Server};
 use crate::snapshots::{clone, delete, run, take, world_with};
@@ -156,6 +156,27 @@ fn a_guest_that_gets_no_answers_is_named_although_every_group_serves() {
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.run(4);
     assert_says(&status_after(&mut world, 20), "get no answers: a group is not serving");
+}
+
+#[test]
+fn a_long_wait_behind_a_volumes_own_limit_is_only_a_note() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "a", 1);
+    let volume = world.volume(0, attach("a", false)).id;
+    let limits = RateLimits { iops: 10.try_into().ok(), ..RateLimits::default() };
+    run(&mut world, [Request::Limit { name: "db".into(), limits }]);
+    let mut status_at = |writes| {
+        let (per_second, stalled_for) =
+            (Counts { writes, ..Counts::default() }, Some(Duration::from_secs(20)));
+        let busiest = vec![VolumeTraffic { volume, per_second, commit_p99: None, stalled_for }];
+        let traffic = Traffic { busiest, ..Traffic::default() };
+        let report = LaneReport { traffic, ..LaneReport::default() };
+        world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+        world.managers[0].core.status(world.now)
+    };
+    assert_eq!(status_at(10).problems, []);
+    assert_notes(&status_at(10), "volume db wait long, probably for rate limits");
+    assert_says(&status_at(2), "volume db get no answers");
 }
 
 #[test]

@@ -276,6 +276,15 @@ impl World {
         self.managers[0].core.groups().cloned().collect()
     }
 
+    /// Writes it straight to etcd, as another manager would.
+    pub fn put_group(&mut self, group: &GroupRecord) {
+        let key = format!("holdfast/groups/{}", group.id.0);
+        let format_and_kind = self.etcd.entries[&key].value[..2].to_vec();
+        let value = Some(postcard::to_extend(group, format_and_kind).unwrap());
+        let writes = vec![etcd::Change { key, value }];
+        self.etcd.transact(&[etcd::Swap { guards: Vec::new(), writes }]);
+    }
+
     pub fn racks_of(&self, group: &GroupRecord) -> usize {
         let rack = |drive: DriveId| &self.servers[drive.0 as usize / 256].rack;
         group.members.iter().map(|member| rack(member.drive)).collect::<BTreeSet<_>>().len()

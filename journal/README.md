@@ -144,6 +144,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)
 - [A format changed, and its version did not](bug-format-changes-under-its-version.md)
 - [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
+- [A founding that failed made every rebuild doubtful](bug-founding-leaves-a-hole.md)
 - [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
@@ -174,8 +175,10 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
+- [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)
+- [A receipt that was four epochs old proved nothing](bug-old-receipt-proves-nothing.md)
 - [A gateway came back after a twin, and replayed old writes](bug-old-retained-writes-land-on-saved-data.md)
 - [One guest could take gibibytes of its gateway's memory](bug-one-guest-exhausts-gateway-memory.md)
 - [One server had to supply too much of another's rebuild](bug-one-server-supplies-too-much.md)
@@ -184,7 +187,9 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
+- [A rebuild could put a part of the map to use](bug-rebuild-finishes-a-part.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
+- [Status promised a rebuild that no drive could take](bug-rebuild-is-promised-beside-copies-left-alone.md)
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
@@ -233,6 +238,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A visitor stayed for as long as it liked](bug-visitor-stays-until-dismissed.md)
 - [Space that was added after an accepted loss read as errors](bug-volume-grows-after-an-accepted-loss.md)
 - [A witness's catalog was taken for a damaged one](bug-witness-catalog-taken-for-erased.md)
+- [A witness that was named again forgot its earlier delta](bug-witness-forgets-its-earlier-delta.md)
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
 - [A witness that had limped stayed on probation for ever](bug-witness-never-ends-its-probation.md)
 - [A write overtook a refused one](bug-write-overtakes-a-refused-one.md)

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site};
+use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site, Source};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Holder;
 
@@ -231,6 +231,7 @@ impl Recovered {
                 self.put(Record::Purge(id, purge));
             }
         }
+        self.leave_out_clones_of_deleted_snapshots(&fences);
         // A clone's entry may have been saved, and not its parent's that came with it.
         for (id, top) in self.cloned_snapshots() {
             if let Some(Record::Volume(parent)) = self.records.get_mut(&Key::Volume(id)) {
@@ -254,6 +255,29 @@ impl Recovered {
     ) -> bool {
         let older = &self.entries[&volume.spec.id][1..];
         fences.is_deleted(volume) || returns::was_deleted(volume, older, cloned)
+    }
+
+    /// A map that lacked the clone let its snapshot be deleted, and those layers now hold later writes.
+    fn leave_out_clones_of_deleted_snapshots(&mut self, fences: &Fences) {
+        let is_deleted = |parent: &Source| match self.records.get(&Key::Volume(parent.volume)) {
+            Some(Record::Volume(found)) => {
+                parent.layers.highest().is_some_and(|top| found.history.snapshot_at(top).is_none())
+            }
+            _ => {
+                self.records.contains_key(&Key::Purge(parent.volume))
+                    || parent.groups.iter().any(|&it| fences.has_purged(it, parent.volume))
+            }
+        };
+        let clones = self.volumes().filter(|it| !it.history.copied);
+        let clones = clones.filter(|it| it.history.parents.iter().any(is_deleted));
+        for (id, name) in Vec::from_iter(clones.map(|it| (it.spec.id, it.spec.name.clone()))) {
+            self.records.remove(&Key::Volume(id));
+            self.leave_unclaimed(id);
+            self.losses.push(format!(
+                "The clone {name} ({id}) reads from a snapshot that has been deleted. It is left out, \
+                 because it would read other data; what was written to it stays on the drives."
+            ));
+        }
     }
 
     fn cloned_snapshots(&self) -> BTreeSet<SnapshotId> {
@@ -430,14 +454,26 @@ impl Recovered {
         self.put(Record::Notices(notices));
     }
 
-    /// They may have later records than any that was found, so their return calls for another rebuild.
+    /// They may have later records than any that was found, so their return calls for another rebuild. A
+    /// group in doubt may have gone on with any silent drive, and not only with those that it names.
     fn note_unsurveyed_drives(&mut self) {
-        let unsurveyed = BTreeSet::from_iter(self.needed_drives().iter().map(|it| it.drive));
-        match self.records.get_mut(&Key::Notices) {
-            Some(Record::Notices(notices)) => notices.unsurveyed = unsurveyed,
-            _ if unsurveyed.is_empty() => {}
-            _ => self.put(Record::Notices(Notices { unsurveyed, ..Notices::default() })),
-        }
+        let unsurveyed = match self.doubtful.is_empty() && self.found.has_quorum {
+            true => BTreeSet::new(),
+            false => {
+                &self.silent_drives() | &self.needed_drives().iter().map(|it| it.drive).collect()
+            }
+        };
+        let mut notices = match self.records.remove(&Key::Notices) {
+            Some(Record::Notices(notices)) => notices,
+            _ if unsurveyed.is_empty() => return,
+            _ => Notices::default(),
+        };
+        (notices.unsurveyed, notices.last_rebuilt_volume) = (unsurveyed, self.last_skipped_id());
+        self.put(Record::Notices(notices));
+    }
+
+    fn last_skipped_id(&self) -> VolumeId {
+        VolumeId::new(self.last_volume.number().saturating_add(IDS_SKIPPED), 0)
     }
 
     fn take_revocations(&mut self, view: View, survey: &Survey) {
@@ -457,8 +493,7 @@ impl Recovered {
         {
             self.put(Record::ScrubRound(finished));
         }
-        let number = self.last_volume.number().saturating_add(IDS_SKIPPED);
-        self.put(Record::LastVolume(VolumeId::new(number, 0)));
+        self.put(Record::LastVolume(self.last_skipped_id()));
         // Drives that missed the lost map's last one would otherwise seem to be behind for ever.
         self.put(Record::Announcement);
     }

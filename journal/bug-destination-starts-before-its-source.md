@@ -41,7 +41,11 @@ takes that writer's date.
 The kernel does not say whose the listener is, which is why we first rejected this. The gateway therefore believes it only if it belongs to the destination's user, and no other process has
 an `-incoming` that could have led to that port. In any doubt the destination is refused, as before. It would be misled if some other program of that user took the port over.
 
-Two destinations can wait for the same source, and the guest can pass through both. With one date, neither would overtake the other. So one that has waited counts as one later when it writes.
+Two destinations can wait for the same source, and the guest can pass through both. With one date, neither would overtake the other. So one that has waited takes the present date when it writes.
+
+**A reviewer** broke the first version, in which it only counted as one later, with a test. A destination that starts just after the source has the source's date too, and so its write did not overtake
+one that had waited. Nor was it overtaken itself, if it had a later date. Either way a stale guest could write. A destination that shares its source's date now counts as one later when it writes
+(`destination-ties-with-its-source`). The reviewer also saw that a proxy on the same port at another address passed for QEMU, so the address must now match, and be a number.
 
 The destination is still refused if its gateway hears of the writer only after the migration has begun, as when it was down or cut off, or in the instant before QEMU listens.
 

@@ -12,8 +12,14 @@ Those check one core or one transport at a time. Only half of one script was pla
 | `hypervisor-redirects-a-migration` | `what_a_hypervisor_says_of_itself_misleads_no_operator_and_no_destination` | A gateway now registers a directory, so the same two lies go there. |
 | `hypervisor-gives-a-huge-name` | The same | |
 | `hypervisor-stalls-or-exhausts-servers` | `a_hypervisor_neither_exhausts_nor_stalls_servers` | The frame has 8 MiB and not 32, and may cost a server 128 MiB and not 256. Its lanes collect no answers at all. The neighbour must be served during the attack, but is not timed. |
-| `hypervisor-starves-managers` | `a_hypervisor_does_not_starve_managers` | The neighbour may wait 20 s, since the suite shares its machine. With the bug it waited until the attack ended. |
+| `hypervisor-starves-managers` | `a_hypervisor_does_not_starve_managers` | The neighbour may wait 20 s, since the suite shares its machine. With the bug the script gave up after 30 s. |
 | `hypervisor-poisons-rebuild` | `a_hypervisor_does_not_number_a_rebuilt_map` | |
+
+We switched on the fixes' planted bugs one at a time. These tests failed with `stream-reads-any-layer`, `detach-ends-no-permit`, `destination-uses-sources-uri`, `any-socket-dir-registered`,
+`lanes-send-frames-of-any-size`, `memory-budget-for-each-lane` and `gateway-numbers-the-rebuilt-map`. They passed with `former-clone-reads-on`, `name-not-held-to-certificate` and
+`gateways-share-one-pool-of-tasks`, because each of those attacks meets a second guard. So the test of managers has not been seen to fail.
+
+We also brought a copy of the scripts' encoding up to protocol 15, and all seven then said kept.
 
 ## Every field
 

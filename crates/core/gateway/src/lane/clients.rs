@@ -393,9 +393,22 @@ impl Lane {
         client.has_written = true;
         let client = *client;
         if let Origin::Local(guest) = client.origin {
+            let visits = &self.volumes[&client.volume].grant.visits;
+            let (today, source) = (visits.date(), visits.newest_writer);
+            let has_arrived =
+                self.cx.host.program(guest).map_or(true, |it| it == Program::IncomingQemu);
             self.residents.amend(&mut self.cx, (client.volume, guest), |it| {
-                // Others may have waited for the same source, and must count as earlier.
-                it.joined += u64::from(std::mem::take(&mut it.has_waited));
+                if std::mem::take(&mut it.has_waited) {
+                    // Its guest may have passed through any other that has opened the volume so far.
+                    it.joined = today;
+                } else if has_arrived
+                    && !it.has_written
+                    && it.joined == source
+                    && (1..today).contains(&source)
+                {
+                    // Or through one that has waited for the same source, and has taken its date.
+                    it.joined += 1;
+                }
                 it.has_written = true;
             });
         }

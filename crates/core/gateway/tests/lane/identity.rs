@@ -428,7 +428,6 @@ fn a_destination_that_is_seen_to_wait_is_not_overtaken_by_its_source() {
             rig.kill();
         }
         hear_of_a_later_writer(&mut rig);
-        let source = rig.grant.as_ref().unwrap().visits.newest_writer;
         assert_eq!(rig.lane.report().volumes[0].clients, 1);
         rig.host.set_awaiting(NEWCOMER, false);
         if restarts {
@@ -441,9 +440,10 @@ fn a_destination_that_is_seen_to_wait_is_not_overtaken_by_its_source() {
         hand_over(&mut rig, HERE);
         rig.save();
         assert_eq!(rig.answer(tag), DONE);
-        // Another destination that waited for the same source is now out of date.
+        // Every other destination that has a guest by now is out of date, whenever it started.
+        let today = rig.grant.as_ref().unwrap().visits.date();
         ask_for_volume(&mut rig, Reason::Arrival);
-        assert_eq!(step(&rig), Some(Move::NewWriter(source + 1)));
+        assert_eq!(step(&rig), Some(Move::NewWriter(today)));
     }
 }
 
@@ -528,4 +528,31 @@ fn a_deposed_client_gets_errors_if_the_shared_memory_was_lost() {
     rig.host.lose_memory();
     rig.tenure = Tenure { since: 2, unknown_before: Duration::from_secs(60) };
     assert_deposed_client_gets_errors(rig, Origin::Local(GUEST));
+}
+
+/// One destination starts before the source, and one just after it, so that it has the source's date.
+/// The guest goes to the first, stays idle, goes on to the second and writes. The first is then continued.
+#[test]
+fn a_destination_that_has_waited_is_overtaken_by_one_that_has_its_sources_date() {
+    let mut first = with_arrival(Origin::Local(NEWCOMER));
+    first.host.set_awaiting(NEWCOMER, true);
+    hear_of_a_later_writer(&mut first);
+    first.host.set_awaiting(NEWCOMER, false);
+    let date = first.grant.as_ref().unwrap().visits.newest_writer;
+
+    let mut second = with_arrival(Origin::Local(GuestId(80)));
+    second.lane.disconnect(CLIENT);
+    hear_of_a_later_writer(&mut second);
+    assert_eq!(second.grant.as_ref().unwrap().visits.date(), date);
+    second.lane.connect(CLIENT, VOLUME, Origin::Local(GuestId(81))).unwrap();
+    let tag = second.begin(write(0, 1));
+    hand_over(&mut second, HERE);
+    second.save();
+    assert_eq!(second.answer(tag), DONE);
+    ask_for_volume(&mut second, Reason::Arrival);
+    if let Some(Move::NewWriter(newest)) = step(&second) {
+        change_visits(&mut first, |grant| grant.visits.newest_writer = newest);
+    }
+    let is_refused = first.ask(write(0, 2)) == SUPERSEDED;
+    assert!(is_refused || step(&second) != Some(Move::Yield), "a stale guest takes the volume");
 }

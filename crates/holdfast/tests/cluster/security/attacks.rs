@@ -390,17 +390,24 @@ fn a_hypervisor_neither_exhausts_nor_stalls_servers() -> Result<()> {
     for lane in &mut lanes {
         soon("it to be heard", || Ok(lane.is_heard_by(key.place())?.then_some(())))?;
     }
-    let (stream, epoch) = evil.open(&key)?;
+    let (mut stream, epoch) = evil.open(&key)?;
     let read =
         |count| Request::Read { epoch, read: key.read(LayerId(0), Layers::default(), count) };
     ensure!(data_in(evil.ask(&key, stream, read(256))?).is_some());
     let grown = growth(&cluster, Role::Server, || {
         for turn in 0..512 {
             lanes[turn % 8].send(key.place(), vec![key.message(stream, read(256)); 4]);
-            // Once the gateway is over its budget, nothing more is read from it.
-            let patience = Duration::from_millis(10);
             evil.lane.send(key.place(), [key.message(stream, read(1))]);
-            evil.lane.listen(patience)?;
+            // Once the gateway is over its budget, nothing more is read from it.
+            if let Some(Message::ToLane(answer)) = evil.lane.listen(Duration::from_millis(10))?
+                && answer.stream == stream
+                && matches!(answer.reply, Reply::Closed(_))
+            {
+                // A busy server has let it overrun the window after all.
+                stream.number += 1;
+                evil.lane.send(key.place(), [key.message(stream, OPEN)]);
+                while evil.lane.listen(Duration::from_millis(50))?.is_some() {}
+            }
         }
         save(&mut neighbour, &data)
     })?;

@@ -63,11 +63,16 @@ impl Intruder {
         self.reactor.flush();
     }
 
-    /// Discards whatever comes next, or returns after `patience`.
-    pub fn listen(&mut self, patience: Duration) -> Result<()> {
+    /// The next message, unless that takes longer than `patience`.
+    pub fn listen(&mut self, patience: Duration) -> Result<Option<Message>> {
         let deadline = now() + patience;
-        while self.reactor.receive().is_none() && self.reactor.wait(Some(deadline))? < deadline {}
-        Ok(())
+        loop {
+            match self.reactor.receive() {
+                Some(Incoming::Message(_, message)) => return Ok(Some(message)),
+                None if self.reactor.wait(Some(deadline))? >= deadline => return Ok(None),
+                _ => {}
+            }
+        }
     }
 
     /// Sends the messages and a ping. Gives all that came before the pong, or `None` if the

@@ -6,6 +6,7 @@
 //! Invariant: the answer is no in every doubt, since a wrong yes could let a stale guest write.
 
 use std::fs;
+use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
 
 use holdfast_gateway::GuestId;
@@ -22,10 +23,10 @@ pub fn is_awaited(guest: GuestId) -> bool {
 }
 
 fn look(pid: u64) -> Option<bool> {
-    let port = port_in(incoming(&read_proc(pid, "cmdline").ok()?)?)?;
+    let address = address_in(incoming(&read_proc(pid, "cmdline").ok()?)?)?;
     let user = user_of(pid)?;
     let sockets = read_proc(pid, "net/tcp").ok()? + &read_proc(pid, "net/tcp6").ok()?;
-    Some(only_listens(&sockets, port, user) && !has_rival(pid, port, user)?)
+    Some(only_listens(&sockets, address, user) && !has_rival(pid, address.port(), user)?)
 }
 
 /// What follows `-incoming` in a command line.
@@ -38,14 +39,27 @@ fn port_in(address: &str) -> Option<u16> {
     address.strip_prefix("tcp:")?.rsplit_once(':')?.1.parse().ok().filter(|&port| port > 0)
 }
 
-/// Whether this user listens on the port, and has no connection there.
-fn only_listens(sockets: &str, port: u16, user: u32) -> bool {
-    let (port, user) = (format!(":{port:04X}"), user.to_string());
+/// The host must be a number, or a proxy that listens on the same port could pass for QEMU.
+fn address_in(text: &str) -> Option<SocketAddr> {
+    port_in(text)?;
+    text.replacen("tcp:0:", "tcp:0.0.0.0:", 1).strip_prefix("tcp:")?.parse().ok()
+}
+
+/// Whether this user listens at the address, and nobody has a connection at its port.
+fn only_listens(sockets: &str, address: SocketAddr, user: u32) -> bool {
+    let octets = match address.ip() {
+        IpAddr::V4(ip) => ip.octets().to_vec(),
+        IpAddr::V6(ip) => ip.octets().to_vec(),
+    };
+    let words = octets.as_chunks().0.iter().map(|&it| format!("{:08X}", u32::from_ne_bytes(it)));
+    let port = format!(":{:04X}", address.port());
+    let (place, user) = (words.collect::<String>() + &port, user.to_string());
     let rows = sockets.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
-    let mut at_port = (rows.filter(|row| row.len() > 7))
-        .filter(|row| row[1].ends_with(&port) && row[3] != TIME_WAIT)
-        .peekable();
-    at_port.peek().is_some() && at_port.all(|row| row[3] == LISTENING && row[7] == user)
+    let at_port: Vec<_> = rows
+        .filter(|row| row.len() > 7 && row[1].ends_with(&port) && row[3] != TIME_WAIT)
+        .collect();
+    at_port.iter().all(|row| row[3] == LISTENING)
+        && at_port.iter().any(|row| row[1] == place && row[7] == user)
 }
 
 /// Whether the listener could be another destination's. The kernel does not tell us whose it is.
@@ -98,9 +112,12 @@ mod tests {
             let is_ours = |it: &&str| it.contains(&format!(": 0100007F:{port:04X} "));
             table.lines().filter(is_ours).collect::<Vec<_>>().join("\n")
         };
-        assert!(only_listens(&sockets(), port, user) && !only_listens(&sockets(), port, user + 1));
+        assert!(
+            only_listens(&sockets(), address, user) && !only_listens(&sockets(), address, user + 1)
+        );
+        assert!(!only_listens(&sockets(), address_in(&format!("tcp:0:{port}")).unwrap(), user));
         let _source = TcpStream::connect(address).unwrap();
-        assert!(!only_listens(&sockets(), port, user));
+        assert!(!only_listens(&sockets(), address, user));
 
         let mut shell = Command::new("sh");
         shell.args(["-c", "echo; read -r _", "-incoming", &format!("tcp:0:{port}")]);

@@ -365,10 +365,7 @@ impl World<'_> {
                 Err(format!("it activated {activated:?}"))
             }
             Fact::Holds(version, _) if head < version => Err(format!("its head is {head:?}")),
-            Fact::Holds(_, Some(extent))
-                if opened.has_lost(group, extent) != Ok(false)
-                    && !self.excuses.lost_write(group) =>
-            {
+            Fact::Holds(_, Some(extent)) if opened.has_lost(group, extent) != Ok(false) => {
                 Err("the data is lost".to_owned())
             }
             _ => Ok(opened.blocks_read()),

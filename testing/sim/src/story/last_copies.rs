@@ -42,6 +42,7 @@ impl<'a> World<'a> {
             ("catch-up-meets-an-unsaved-write", Self::catch_up_meets_an_unsaved_write),
             ("read-meets-damage-in-two-layers", Self::read_meets_damage_in_two_layers),
             ("old-copy-meets-a-successors-marker", Self::old_copy_meets_a_successors_marker),
+            ("drive-that-was-let-go-returns", Self::drive_that_was_let_go_returns),
         ];
         self.write_everything();
         self.hatch(plots[self.scenario.seed as usize % plots.len()])
@@ -58,13 +59,17 @@ impl<'a> World<'a> {
         self.quiesce()
     }
 
-    /// The old copies return to a group that has spread its losses to one new copy, or to two.
-    fn survivor_is_damaged(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+    fn shorten_grace(&mut self) -> Result<(), Failure> {
         // Managers read this when they start.
         self.scenario.timers.rebuild_grace = millis(500);
         self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(1)));
         self.run_for(millis(2000))?;
-        self.await_health()?;
+        self.await_health()
+    }
+
+    /// The old copies return to a group that has spread its losses to one new copy, or to two.
+    fn survivor_is_damaged(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        self.shorten_grace()?;
         [b, c].into_iter().for_each(|id| self.cut_power(id));
         self.rot_everything(a);
         let old = self.first_group().config;
@@ -207,6 +212,41 @@ impl<'a> World<'a> {
         self.restore_power(c);
         self.run_for(self.silence() * 4 + millis(1000))?;
         self.network.loses_all = None;
+        Ok(())
+    }
+
+    /// Its copy was rebuilt elsewhere while it was dark, and all three have lost their blocks since. The
+    /// group may be short of standbys as it returns, and any machine may restart.
+    fn drive_that_was_let_go_returns(&mut self, [_, _, c]: Cast) -> Result<(), Failure> {
+        self.shorten_grace()?;
+        let drive = self.drive_in(c).expect("its server runs");
+        self.cut_power(c);
+        self.insist("a dark drive is not let go", |world| {
+            Ok((!world.first_group().lists(drive)).then_some(()))
+        })?;
+        self.run_for(millis(2000))?;
+        self.copies().into_iter().for_each(|slot| self.rot_everything(slot));
+        self.nemesis.remains = Some(Remains::of(self));
+        self.quiesce()?;
+        let (record, copies) = (self.first_group(), self.copies());
+        let copy = self.dice.pick(&copies);
+        let is_spare = |&slot: &usize| self.drive_in(slot).is_some_and(|it| !record.counts(it));
+        let mut dark: Vec<_> = (0..self.slots.len()).filter(is_spare).collect();
+        dark.retain(|_| self.dice.chance(0.85));
+        dark.extend(self.dice.chance(0.6).then_some(copy));
+        dark.iter().for_each(|&id| self.cut_power(id));
+        self.run_for(millis(5000))?;
+        self.restore_power(c);
+        for _ in 0..self.dice.within(0..=3) {
+            let gap = self.dice.span(millis(1), millis(2000));
+            self.run_for(gap)?;
+            match self.dice.below(self.machines.len() * 2) {
+                id if id < self.machines.len() => self.cut_for(id, millis(1)),
+                _ => self.cut_site(&[]),
+            }
+        }
+        self.run_for(millis(10_000))?;
+        dark.into_iter().for_each(|id| self.restore_power(id));
         Ok(())
     }
 }

@@ -35,6 +35,7 @@ use mio::Waker;
 use self::directory::Directory;
 pub use self::directory::volume_at;
 use self::lane_loop::LaneLoop;
+pub use self::ledger::{forget_guests, is_in_use as is_memory_in_use};
 use self::remote::Knock;
 pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;
@@ -89,6 +90,7 @@ impl GatewayError {
 /// What the lanes share.
 struct Shared {
     directory: Directory,
+    host: SharedHost,
     keyring: Arc<Keyring>,
     /// One for each lane.
     doors: Vec<Door>,
@@ -140,6 +142,7 @@ impl Gateway {
         }
         let shared = Arc::new(Shared {
             directory,
+            host: host.clone(),
             keyring: keyring.clone(),
             doors,
             stopping: AtomicBool::new(false),

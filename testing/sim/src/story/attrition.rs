@@ -75,7 +75,7 @@ impl World<'_> {
     }
 
     /// Managers may all be down.
-    fn watched_group(&self) -> &GroupRecord {
+    pub(super) fn watched_group(&self) -> &GroupRecord {
         self.auditor.record(self.disks[0].info.groups[0])
     }
 

@@ -55,7 +55,7 @@ fn rebuilt_without<const A: usize, const B: usize>(
     lose_etcd_and_managers(&mut world);
     let entries = std::mem::replace(&mut world.catalogs.entries, old_entries).into_iter();
     let away = entries.filter(|(key, _)| stalled.contains(&key.0));
-    let away = away.filter(|(key, _)| key.1 == Subject::Volume(volume.id));
+    let away = away.filter(|(key, _)| matches!(key.1, Subject::Volume(_)));
     let away = away.map(|(key, entry)| (key.0, entry)).collect();
 
     world.catalogs.deaf_groups = stalled;
@@ -161,4 +161,30 @@ fn a_missed_change_does_not_take_the_snapshot_from_a_clone() {
     run(&mut world, [clone("db@first", "new")]);
     assert!(bring_back(&mut world, away)[0].contains("Volume db"));
     assert_eq!(show(&mut world).snapshots, 1);
+}
+
+#[test]
+fn a_missed_clone_is_left_out_if_its_snapshot_has_been_deleted_since() {
+    let deletes = [
+        Request::DeleteSnapshot { snapshot: first(), id: None },
+        Request::Delete { name: "db".into(), id: None },
+    ];
+    for delete in deletes {
+        let (mut world, away) = rebuilt_without([snapshot("first")], [clone("db@first", "new")]);
+        assert_eq!(names(&mut world), ["db"]);
+        run(&mut world, [delete]);
+        let said = bring_back(&mut world, away);
+        assert!(!names(&mut world).contains(&"new".into()), "it reads its parent's later writes");
+        assert!(said.iter().any(|it| it.contains("The clone new")), "{said:?}");
+    }
+}
+
+/// No group that served has a fence of it, so nothing shows that its id is in use.
+#[test]
+fn a_missed_volume_is_not_covered_by_the_deletes_of_others() {
+    let (mut world, away) = rebuilt_without([], [create("missed", SIZE, 2)]);
+    let delete = |name: &str| Request::Delete { name: name.into(), id: None };
+    run(&mut world, [create("later", SIZE, 3), delete("db"), delete("later")]);
+    bring_back(&mut world, away);
+    assert_eq!(names(&mut world), ["missed"]);
 }

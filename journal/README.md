@@ -178,6 +178,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)
+- [A receipt that was four epochs old proved nothing](bug-old-receipt-proves-nothing.md)
 - [A gateway came back after a twin, and replayed old writes](bug-old-retained-writes-land-on-saved-data.md)
 - [One guest could take gibibytes of its gateway's memory](bug-one-guest-exhausts-gateway-memory.md)
 - [One server had to supply too much of another's rebuild](bug-one-server-supplies-too-much.md)
@@ -188,6 +189,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
 - [A rebuild could put a part of the map to use](bug-rebuild-finishes-a-part.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
+- [Status promised a rebuild that no drive could take](bug-rebuild-is-promised-beside-copies-left-alone.md)
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
@@ -236,6 +238,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A visitor stayed for as long as it liked](bug-visitor-stays-until-dismissed.md)
 - [Space that was added after an accepted loss read as errors](bug-volume-grows-after-an-accepted-loss.md)
 - [A witness's catalog was taken for a damaged one](bug-witness-catalog-taken-for-erased.md)
+- [A witness that was named again forgot its earlier delta](bug-witness-forgets-its-earlier-delta.md)
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
 - [A witness that had limped stayed on probation for ever](bug-witness-never-ends-its-probation.md)
 - [A write overtook a refused one](bug-write-overtakes-a-refused-one.md)

@@ -21,7 +21,7 @@ use crate::dice::{micros, millis};
 use crate::remains::Remains;
 use crate::world::{Role, World};
 
-fn is_fetch_of_a_delta(message: &Message) -> bool {
+pub(super) fn is_fetch_of_a_delta(message: &Message) -> bool {
     let Message::Peer(envelope) = message else { return false };
     matches!(envelope.body, Body::Pull { query: Query::Blocks { newer_than: Some(_), .. }, .. })
 }

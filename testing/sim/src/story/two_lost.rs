@@ -9,6 +9,7 @@ use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
 use holdfast_manager::api::{Request, TrustSurvivors};
 
+use super::last_copies::is_fetch_of_a_delta;
 use super::snapshots::Deed;
 use super::witnesses::{Cast, Plot};
 use crate::Failure;
@@ -28,6 +29,7 @@ impl<'a> World<'a> {
             ("two-replaced", Self::two_replaced),
             ("two-return-late", Self::two_return_late),
             ("two-lost-beside-an-old-image", Self::two_lost_beside_an_old_image),
+            ("two-lost-after-witnesses-take-turns", Self::two_lost_after_witnesses_take_turns),
         ];
         self.write_everything();
         self.hatch(plots[self.scenario.seed as usize % plots.len()])
@@ -183,6 +185,35 @@ impl<'a> World<'a> {
         }
         self.restore_power(first);
         self.work()?;
+        self.lose_with_the_site([a, b], &[c])
+    }
+
+    /// No witness gets to fetch what the others have saved, unless the group would stand still without that.
+    fn two_lost_after_witnesses_take_turns(
+        &mut self,
+        cast @ [a, b, c]: Cast,
+    ) -> Result<(), Failure> {
+        self.drop_under_load(cast)?;
+        let is_answered = |world: &Self| world.guests().all(|it| it.is_idle());
+        for _ in 0..self.dice.within(2..=12) {
+            self.write_a_little()?;
+            // Once the writes are known to be settled, the next witness serves before it has fetched them.
+            self.run_for(millis(2000))?;
+            self.network.loses_all = Some(is_fetch_of_a_delta);
+            let witness =
+                self.insist("no witness is named", |it| Ok(it.first_group().witnesses().next()))?;
+            let slot = self.slot_of(witness);
+            self.cut_power(slot);
+            self.read_back(true);
+            self.run_until(millis(5000), |world| !world.first_group().is_witness(witness))?;
+            self.restore_power(slot);
+            self.run_for(self.silence() * 8)?;
+            if !self.run_until(millis(3000), is_answered)? {
+                self.network.loses_all = None;
+            }
+        }
+        self.write_a_little()?;
+        self.network.loses_all = None;
         self.lose_with_the_site([a, b], &[c])
     }
 

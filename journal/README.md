@@ -134,6 +134,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
+- [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
 - [Failovers that fed themselves](bug-failovers-feed-themselves.md)
 - [One lost block kept a flattening from ending, and nothing could call it off](bug-flatten-never-ends.md)
 - [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
@@ -151,6 +152,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [The gateway panicked when a flattening clone migrated](bug-gateway-panics-migrating-a-flattening-clone.md)
 - [A write that was given up left its half in a snapshot](bug-given-up-write-leaves-its-half.md)
 - [A group forgot that it had lost saved writes](bug-group-forgets-that-it-is-behind.md)
+- [Half of the servers needed an operator after a power cut](bug-half-of-the-servers-need-an-operator.md)
 - [A hung drive kept its server from restarting](bug-hung-drive-keeps-its-server-from-restarting.md)
 - [A hypervisor's huge name made `status` panic](bug-hypervisor-gives-a-huge-name.md)
 - [A hypervisor kept its permits for ever](bug-hypervisor-keeps-old-permits.md)

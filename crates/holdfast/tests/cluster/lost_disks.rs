@@ -77,6 +77,14 @@ fn a_spoilt_copy_does_not_vote(spoil: impl Fn(&mut Cluster, &Path) -> Result<()>
     cluster.cut_everything(1)?;
     spoil(&mut cluster, &drive)?;
     cluster.start(&cluster.names(|it| it.name != "server1")?)?;
+    // One drive of the three confirms no map, but the copies must not rely on that.
+    eventually("the map to be confirmed", || {
+        let problems = cluster.status()?.problems;
+        if problems.iter().any(|it| it.what.contains("have 33% of the votes")) {
+            shell::attempt(&mut cluster.command("map confirm"))?;
+        }
+        Ok(cluster.run("volume list").ok())
+    })?;
     expect_no_answers(&mut eventually("the gateway", || connect(&uri).map(Some))?, 16)?;
 
     // One copy that has restarted cannot prove that it is not an old image, so it may take an

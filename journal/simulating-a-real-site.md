@@ -87,6 +87,16 @@ Any block of an exposed group used to be allowed an error until the cluster was 
 the drives in that instant (`auditor/errors.rs`). The run fails if a drive that writes wait for has that very write, or if an unharmed counted copy has the block at all. A guest may get an
 error only for a block that has passed this test.
 
+An unharmed drive that had called a write durable was also excused for lacking it, if its group was exposed. No seed needed that excuse, and it is gone.
+
+## Drives that come and go
+
+Random storms seldom harm three drives of one group, so they say little about which drives are erased meanwhile. The `erasures` profile always does. Its drives go dark and return in any order,
+and in the middle every counted copy loses every block. Any block that some other drive then had must be repaired. The profile and the plot `drive-that-was-let-go-returns`
+were written to attack [the first fix for such drives](bug-let-go-drive-erases-the-last-copy.md), which lost blocks in 7 of 1,900 of the profile's seeds.
+
+It also found a mistake of the simulator. Etcd was lost a tenth of a second after all copies of a catalog, while `status` still said to wait. The calm now waits until the catalog has been saved again, and fails if it never is.
+
 ## What is not done
 
 - During a storm, a block may give an error although a drive that writes do not wait for has it. Such a drive may be dark, and only the calm shows that it was asked.

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{
     BLOCK_BYTES, Block, BlockSet, Checksum, Content, Extent, GroupId, ObjectKey, Time, Version,
+    VolumeId,
 };
 use holdfast_drive::sim::{Image, Latency, SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
@@ -39,7 +40,17 @@ impl Opened {
 
     /// Whether damage to this block would cost the group data, and leave the drive able to start.
     pub fn would_miss(original: &SimDrive, block: u64, group: GroupId) -> bool {
-        Self::misses(original.image().clone(), block, group)
+        Self::would_miss_of(original, block, group, |_| true)
+    }
+
+    /// The same, for only some of its volumes.
+    pub fn would_miss_of(
+        original: &SimDrive,
+        block: u64,
+        group: GroupId,
+        picks: fn(VolumeId) -> bool,
+    ) -> bool {
+        Self::misses(original.image().clone(), block, group, picks)
     }
 
     /// The same, even if the power goes first.
@@ -47,14 +58,16 @@ impl Opened {
         let durable = original.volatile().image_keeping(|_| false);
         durable.block(block) == original.image().block(block)
             && Self::would_miss(original, block, group)
-            && Self::misses(durable, block, group)
+            && Self::misses(durable, block, group, |_| true)
     }
 
-    fn misses(mut image: Image, block: u64, group: GroupId) -> bool {
+    fn misses(mut image: Image, block: u64, group: GroupId, picks: fn(VolumeId) -> bool) -> bool {
         let lost = |image: &Image| {
             let contents =
                 Self::of(image.clone(), Vec::new()).and_then(|mut it| it.contents(group));
-            contents.map_or(0, |it| it.values().filter(|held| **held == Held::Lost).count())
+            let is_lost =
+                |(place, held): &(Place, Held)| *held == Held::Lost && picks(place.0.volume);
+            contents.map_or(0, |it| it.into_iter().filter(is_lost).count())
         };
         let before = lost(&image);
         image.set_block(block, &[0xEE; BLOCK_BYTES]);

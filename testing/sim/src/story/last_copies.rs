@@ -4,7 +4,7 @@
 //!
 //! The cluster is that of the plots against witnesses.
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, VolumeId};
 use holdfast_checker::{BLOCK, Extent};
 use holdfast_drive::Drive;
 use holdfast_drive::sim::{Faults, Image};
@@ -225,7 +225,10 @@ impl<'a> World<'a> {
             Ok((!world.first_group().lists(drive)).then_some(()))
         })?;
         self.run_for(millis(2000))?;
-        self.copies().into_iter().for_each(|slot| self.rot_everything(slot));
+        // The catalog may have changed since the drive left.
+        for slot in self.copies() {
+            self.rot_volumes(slot, |it| it != VolumeId::CATALOG);
+        }
         self.nemesis.remains = Some(Remains::of(self));
         self.quiesce()?;
         let (record, copies) = (self.first_group(), self.copies());

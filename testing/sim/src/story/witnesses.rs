@@ -5,7 +5,7 @@
 //!
 //! Each server has one drive, so a slot's number is its server's too. One group holds all the data.
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, VolumeId};
 use holdfast_checker::{BLOCK, Extent, Request};
 use holdfast_drive::sim::{Faults, Image};
 
@@ -312,10 +312,15 @@ impl<'a> World<'a> {
 
     /// All the group's data on that drive, and none of the drive's own records.
     pub(super) fn rot_everything(&mut self, slot: usize) {
+        self.rot_volumes(slot, |_| true);
+    }
+
+    pub(super) fn rot_volumes(&mut self, slot: usize, picks: fn(VolumeId) -> bool) {
         self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
         let (group, drive) = (self.first_group().id, &mut self.slots[slot].drive);
         let written = drive.image().written().into_iter();
-        let live: Vec<_> = written.filter(|&it| Opened::would_miss(drive, it, group)).collect();
+        let live: Vec<_> =
+            written.filter(|&it| Opened::would_miss_of(drive, it, group, picks)).collect();
         live.into_iter().for_each(|block| drive.rot(block));
     }
 

@@ -45,9 +45,9 @@ middle of a storm, where `disaster` strikes a cluster at rest and the plots stri
 [advice to overwrite a good block](bug-status-says-to-overwrite-before-asking.md), and the next found
 [advice to accept a needless loss](bug-status-advises-a-loss-before-hearing-every-drive.md).
 
-The search of every drive makes one new exception. A drive that is dark when its copy is moved away erases that copy on its return, whatever has
-happened since. If three of that group's drives have been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
-It is a known issue, and no fix has been tried. Putting off the erasure would not be enough, because no repair asks a drive that the record does not list.
+The search of every drive made one new exception. A drive that was dark when its copy was moved away erased that copy on its return, whatever had
+happened since. If three of that group's drives had been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
+That has [since been fixed](bug-let-go-drive-erases-the-last-copy.md), and the exception is gone.
 
 ## With each fix taken out
 

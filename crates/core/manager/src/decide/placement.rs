@@ -167,7 +167,8 @@ pub fn room_for_copies(view: View, sizes: &[f64], drive: DriveId, bay: &DriveRep
         return -1.0;
     }
     // Only the copies' sizes include the index, which sparse data makes large.
-    let taken = bay.used_blocks.max(bay.copies.iter().map(|copy| copy.blocks).sum());
+    let taken =
+        bay.used_blocks.max(bay.copies.iter().map(|it| it.blocks).fold(0, u64::saturating_add));
     let to_come = view.map.groups_on(drive).map(|id| still_to_arrive(view, sizes, id, drive, bay));
     bay.capacity_blocks as f64 * FULLEST - taken as f64 - to_come.sum::<f64>()
 }

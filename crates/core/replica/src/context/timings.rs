@@ -72,7 +72,8 @@ impl Timings {
         tally.operations = tally.operations.saturating_add(1);
         tally.blocks = tally.blocks.saturating_add(blocks);
         count(&mut tally.in_drive.took, drive_time.min(took));
-        count(&mut tally.on_the_way.took, took.saturating_sub(drive_time));
+        // The drive was timed by another clock, which may run a fifth slower than ours.
+        count(&mut tally.on_the_way.took, took.saturating_sub(drive_time * 5 / 4));
         if let Some(by) = late_by {
             let stage =
                 if drive_time > took / 2 { &mut tally.in_drive } else { &mut tally.on_the_way };
@@ -114,6 +115,15 @@ fn count(histogram: &mut Histogram, span: Duration) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_drive_on_a_slow_clock_does_not_make_the_way_to_it_slow() {
+        let (mut timings, took) = (Timings::default(), Duration::from_millis(25));
+        let measurement = Measurement { blocks: 1, took, drive_time: took * 4 / 5, late_by: None };
+        timings.note(Time(0), DriveId(1), measurement);
+        let report = timings.take_report(RackId(1)).unwrap();
+        assert_eq!(report.drives[0].1.on_the_way.took, Histogram::default());
+    }
 
     #[test]
     fn a_resting_drive_is_not_held_to_be_late_for_one_hiccup() {

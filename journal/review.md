@@ -500,6 +500,9 @@ its replacement forgives only that one cause, as an excuse that is counted and c
 | A refused decision | Any decision, after any drive had failed. | Only `trust-survivor`, after a harmed drive of that very group has failed, and only if `status` then withdraws the advice (`advice-overtaken`). |
 | An error during a storm | Any block of an exposed group. This had always been so. | Only a block that [no drive which writes wait for had](simulating-a-real-site.md#errors-during-a-storm). |
 
+Since [a dark drive keeps its copy](bug-let-go-drive-erases-the-last-copy.md) until it is released, the simulator caught `old-copy-erased-unasked` in only one seed of 360. That planted bug now switches off both
+guards. The managers' own test still shows the first alone.
+
 ## A large fleet's volumes are created in batches
 
 `a_large_fleet_is_filled_evenly` had gone from 67 s to over 180 s. It created 40,000 volumes one after another, and each creation now waits for a round in which

@@ -29,3 +29,5 @@ The fix for a lost catalog block has two halves, and either is enough for that p
 ## What they found
 
 [A hole among the groups' numbers](bug-founding-leaves-a-hole.md), in the first 500 fresh seeds.
+
+One `disaster` seed of 500 lost etcd while `status` still said that a block of a catalog was being made good, and the rebuild rightly refused. The ending now waits for that, and fails if it does not come.

@@ -34,6 +34,10 @@ impl World<'_> {
         if !self.nemesis.is_over() || !self.nemesis.harmed.is_empty() {
             self.calm()?;
         }
+        self.insist("a lost block of a catalog is not made good", |world| {
+            let problems = world.current_status()?.problems;
+            Ok(problems.iter().all(|it| !it.what.contains("of the catalog")).then_some(()))
+        })?;
         let losses = [
             ("plain", Plain),
             ("empty-then-old", EmptyThenOld),

@@ -618,7 +618,7 @@ def shared_device(w):
 
 
 @story_alone(light_load=True, rebuild_grace="2s")
-def let_go_while_dark(w, is_noticed=True, meanwhile=lambda dark: None):
+def let_go_while_dark(w, is_noticed=True, meanwhile=lambda dark: None, longest_wait=5):
     """A dark drive's copies are rebuilt. A block then rots on all three of its drives, and the dark one returns."""
     cluster = w.cluster
     cluster.must("balancer", "pause")
@@ -632,12 +632,18 @@ def let_go_while_dark(w, is_noticed=True, meanwhile=lambda dark: None):
             damage(w, [place for server, places in holders(w, writes[0]).items() if server != dark for place in places])
             if is_noticed:
                 w.complete(guest.volume, [request("read", 0, BLOCK)])
-                w.dwell(5)
+                w.dwell(longest_wait)
             meanwhile(dark)
             cluster.start()
             time.sleep(15)
             cluster.wait_healthy()
             cluster.run("scrub", "--wait")
+
+
+@story_alone(**let_go_while_dark.options)
+def let_go_at_once(w):
+    """The same, but the dark drive returns before the others have had time to report the rot."""
+    let_go_while_dark(w, longest_wait=0)
 
 
 @story_alone(**let_go_while_dark.options)

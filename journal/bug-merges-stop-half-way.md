@@ -22,6 +22,8 @@ After that, none of 36 runs stayed stuck.
 `a_merge_takes_room_for_a_whole_object_or_for_none_of_it` catches `merge-takes-room-by-halves`, and `an_object_that_was_moved_and_not_pruned…` catches `repeated-move-needs-new-room`.
 `a_delta_may_use_half_of_the_reserve` now counts the half from above the merges' part.
 
+**The review** was by reading only, and found no fault. It judged the two changed tests as strict as before.
+
 **The cost.** One mebibyte of each drive, and one more field in an ack that is sent only while room is short (the wire format). A drive of under 32 MiB, as the simulator has, keeps no such room.
 
 **What is left.** A group that is interrupted with an object moved, and then has a witness, keeps that room until its merges go on. The drive's other merges wait meanwhile, and `status` names them.

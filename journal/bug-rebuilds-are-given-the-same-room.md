@@ -19,7 +19,7 @@ bugs `rebuilds-share-their-room` and `counted-copy-frees-its-room`.
 planned again within 100 ms.
 
 **The review** asked whether one group whose record kept changing could fail that swap every time, and so hold up all rebuilds. It could. A group that has changed since the last plan now goes after the
-others, in a swap of its own. `a_group_that_keeps_changing_holds_up_no_other_rebuild` catches the planted bug `restless-group-stops-rebuilds`.
+others, in a swap of its own. `a_group_that_keeps_changing_holds_up_no_other_rebuild` catches the planted bug `restless-group-stops-rebuilds`. That change was reviewed by reading only.
 
 **What it brought to light.** The counter also seeds the balancer's choices, and with the new ones `groups_that_lose_a_drive_between_two_copysets…` settled with 112 copysets
 where 110 are allowed. The two that were chosen to be dissolved each held one group so large that it would have overfilled any other copyset, so nothing was ever dissolved.

@@ -16,6 +16,8 @@ the second must be tried again. Any rule for forgetting either brought the loop 
 `a_sparse_copy_is_begun_only_where_it_fits` is for the managers, and catches `room-is-judged-by-data`. They replace the test that first showed the bug. Its stand-in servers called
 a drive full as soon as it had the copy, while reporting that it was a tenth used, which a server no longer does.
 
+**The review** judged the new tests as strict as the old one. The fuzzer found that sizes from a lying server overflowed their sum, which now saturates.
+
 **The cost.** Sparse groups weigh more, so rebuilds of them stop sooner, and the balancer evens out room instead of data.
 
 **What is left.** Each entry is taken to be as large as its drive's average. A single group that takes a fifth of a drive or more, and whose entries are far larger than its neighbours', could still be misjudged.

@@ -310,6 +310,7 @@ def draining_a_full_drive(w):
     for rack in ("rack4", "rack5"):
         cluster.must("local", "add", "--rack", rack, "--drive-size", "1G")
     cluster.read_layout()
+    wait_until(lambda: sum(d["condition"] == "up" for d in cluster.status()["drives"]) == 5, "room for a drain")
     with w.during(w.record.full_drives), slowed(w, cluster.named("server"), 200_000):
         guest.machine.load(queues=8)
         w.spawn(cluster.run, "drain", "--server", drained)

@@ -11,10 +11,14 @@ import threading
 from contextlib import suppress
 
 DIALER = """
-import socket
+import socket, sys
 parent = socket.socket(fileno=0)
+if sys.argv[-1].startswith("tcp:"):
+    listener = socket.create_server(("127.0.0.1", int(sys.argv[-1].split(":")[2])))
 try:
     while path := parent.recv(4096):
+        if path == b"arrive":
+            listener.close()
         with socket.socket(socket.AF_UNIX) as link:
             socket.send_fds(parent, [b"."], [] if link.connect_ex(path) else [link.fileno()])
 except ConnectionError:
@@ -51,7 +55,10 @@ class Host:
 
 
 class Process:
-    """`program` is "qemu", "incoming" for a QEMU that awaits a migration, or "tool" for anything else."""
+    """`program` is "qemu", "incoming" for a QEMU that awaits a migration, or "tool" for anything else.
+
+    With "tcp:127.0.0.1:PORT" it is a QEMU that listens there for its migration, until `arrive`.
+    """
 
     def __init__(self, host, export, program):
         self.host, self.cuts = host, host.await_power()
@@ -60,6 +67,7 @@ class Process:
         words = ["tool" if program == "tool" else "qemu-system-x86_64", "-S", "-c", DIALER]
         words += [f"{host.socket_dir}/{export}.{extension}" for extension in ("sock", "vblk")]
         words += ["-incoming", "defer"] * (program == "incoming")
+        words += ["-incoming", program] * program.startswith("tcp:")
         environment = {"PYTHONHOME": sys.base_prefix}
         with theirs:
             self.child = subprocess.Popen(words, executable=sys.executable, stdin=theirs, env=environment)
@@ -81,6 +89,11 @@ class Process:
         if not files:
             raise ConnectionRefusedError
         return self.own(socket.socket(fileno=files[0]))
+
+    def arrive(self):
+        with self.lock:
+            self.dialer.send(b"arrive")
+            self.dialer.recv(1)
 
     def own(self, link):
         """The connection will end with this process."""

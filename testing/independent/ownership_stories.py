@@ -239,6 +239,39 @@ def early_destination(w):
     finish(w, destination)
 
 
+@story_alone(light_load=True, unshare=True)
+def listening_destination(w):
+    """The same, but it listens on a port until its guest arrives. One whose guest came before the writer is stale."""
+    cluster = w.cluster
+    for port in range(4440, 4446):
+        here, there = shuffled(w, w.other_hosts)
+        w.new_volume(volume := w.new_name("v"), DENSE.size, here)
+        cluster.insist("volume", "uri", volume, "--gateway", there.gateway)
+        destination = Machine(w, there, volume, program=f"tcp:127.0.0.1:{port}")
+        with destination.queue() as queue:
+            w.do("a first read", queue.submit, [request("read", 0, BLOCK)])
+        if is_stale := port % 2:
+            time.sleep(1)
+            destination.process.arrive()
+        w.dwell(2)
+        source = boot(w, here, volume, ["blank"])
+        run(w, source, spread("write", DENSE.size), [request("flush")])
+        if restarted := w.random.choice([None, here, there]):
+            cluster.kill(restarted.gateway)
+            cluster.start()
+        time.sleep(3)
+        if is_stale:
+            source.end()
+            expect_refusal(w, destination)
+            destination.end()
+            finish(w, boot_after(w, source, here))
+        else:
+            destination.process.arrive()
+            run(w, destination.take_over_from(source), spread("write", DENSE.size))
+            source.end()
+            finish(w, destination)
+
+
 @story
 def dismissed_visitor(w):
     """A visit is ended while its gateway is frozen. That gateway wakes, hears no manager, and must read nothing."""

@@ -752,3 +752,55 @@ def old_receipt(w):
             cluster.start()
         w.complete("other", spread("write", other.shape.size), [request("flush")])
     w.spawn(machine.submit, spread("read", DENSE.size)).join(10)
+
+
+@story_alone(light_load=True)
+def twin_server(w):
+    """A machine with a blank drive keeps taking a running server's name. That must cost no data, and need no operator."""
+    cluster, file = w.cluster, w.cluster.folder / "drives" / "twin.img"
+    cluster.must("balancer", "pause")
+    with cold_volume(w, 32 * MIB) as (_, _, (server, *others)):
+        with open(file, "wb") as blank:
+            blank.truncate(256 * MIB)
+        before = copies_on(w, server)
+        place = "--name", server, "--rack", cluster.layout[server]["rack"], "--listen", f"{cluster.nbd_address[0]}:7100"
+        for _ in range(3):
+            with by_hand(w, "server", *place, "--drive", file, "--drive-kind", "sim", "--poll", "0s"):
+                w.dwell(6)
+        cluster.wait_healthy()
+        w.reached["copies that left a server with a twin"] += before - copies_on(w, server)
+        destroy(w, others[0])
+        w.expect_service("from a server that had a twin")
+        cluster.start()
+
+
+@story_alone(light_load=True, set=["manager.urgent-grace=1s"])
+def rotten_tail(w):
+    """A write reaches one copy, and rots there. The group goes on from that copy, and then the others return."""
+    cluster = w.cluster
+    cluster.must("balancer", "pause")
+    w.stop_guest("steady")
+    cluster.must("volume", "delete", "steady")
+    with cold_volume(w, 8 * MIB) as (guest, _, (survivor, *away)):
+        time.sleep(2)
+        # A later write follows, or the damage would pass for a write that the cut had torn.
+        unsaved, later = request("write", 0, BLOCK), request("write", BLOCK, BLOCK)
+        with frozen(w, *cluster.named("manager")):  # So that no group drops a copy first.
+            set_faults(w, away, delay_micros=5_000_000)
+            time.sleep(0.1)
+            for write in (unsaved, later):
+                w.send(guest.volume, [write])
+                time.sleep(0.1)
+            w.cut(*away, "gateway1")
+        w.host.lose_power()
+        set_faults(w, away)
+        places = holders(w, unsaved)
+        damage(w, places.get(survivor, []))
+        start_all_but(w, *away)
+        comes_true(lambda: not cluster.status()["groups"]["not_serving"] and not says(w, "one whole copy"), 30)
+        time.sleep(5)
+        cluster.start()
+        cluster.wait_healthy()
+        cluster.run("scrub", "--wait")
+        w.host.regain_power()
+        require(list(places) == [survivor], f"the unsaved write is on {list(places)}")

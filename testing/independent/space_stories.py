@@ -1,12 +1,14 @@
 """Stories about how much fits on the drives, and about getting room back."""
 
+import time
 from pathlib import Path
 
+import snapshots
 from cluster import GONE, wait_until
-from faults import comes_true, extra_volume, fill, require, says, story_alone
-from guest import Machine
+from faults import any_server, comes_true, extra_volume, fill, remove_extra_volume, require, says, story_alone
+from guest import Guest, Machine
 from record import BLOCK
-from workload import MIB, request
+from workload import MIB, Shape, cover, request
 
 
 def fill_to(w, share, length):
@@ -58,3 +60,90 @@ def deleted_snapshots_make_room(w):
             for n in range(4):
                 cluster.insist("snapshot", "delete", f"v@s{n}", done=GONE)
             cluster.wait_healthy()
+
+
+def fullest(w):
+    return max(d["used_bytes"] / d["capacity_bytes"] for d in w.cluster.status()["drives"] if d["condition"] == "up")
+
+
+def fill_until(w, share):
+    """With a volume that nobody reads, until the fullest drive has that much."""
+    w.new_volume("filler", "4G", w.host)
+    with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
+        for first in range(0, 4096, 4):
+            if fullest(w) >= share:
+                return
+            w.do("a filler's writes", queue.submit, [request("write", (first + n) * MIB, MIB) for n in range(4)])
+            time.sleep(0.1 if fullest(w) < share - 0.2 else 1.2)  # Drives report once a second.
+
+
+@story_alone(light_load=True, racks=4, servers=1, drive_size="128M", rebuild_grace="2s")
+def rebuild_without_room(w):
+    """A dead drive's copies do not all fit on the rest. Managers keep restarting, and no guest may be refused."""
+    cluster = w.cluster
+    w.complete("steady", *cover("write", 8 * MIB))
+    w.complete("idle", *cover("write", 8 * MIB))
+    fill_until(w, 0.8)
+    w.cut(any_server(w))
+    for _ in range(8):
+        w.dwell(4)
+        cluster.kill(manager := w.random.choice(cluster.named("manager")))
+        cluster.start(manager)
+        w.complete("idle", *cover("write", 8 * MIB))
+    w.reached["rebuilds without room"] += comes_true(lambda: cluster.status()["groups"]["short_of_room"], 20)
+    w.complete("idle", *cover("write", 8 * MIB))
+    cluster.insist("volume", "delete", "filler", "--force", done=GONE)
+    cluster.wait_healthy()
+
+
+@story_alone(light_load=True, racks=4, servers=1, drive_size="128M")
+def cut_merges(w):
+    """Snapshots are deleted on full drives, and the power keeps going while their layers merge."""
+    cluster, size = w.cluster, 24 * MIB
+    with extra_volume(w, "v", size) as guest, w.during(w.record.full_drives):
+        for n in range(4):
+            fill(w, guest)
+            snapshots.take(w, guest.machine, f"v@s{n}")
+        w.new_volume("filler", "4G", w.host)
+        with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
+            for offset in range(0, 80 * MIB, MIB):
+                w.do("a filler's write", queue.submit, [request("write", offset, MIB)])
+        require(comes_true(lambda: any(d["full"] for d in cluster.status()["drives"]), 10), "no drive is full")
+        snapshots.read(w, "v@s3", guest.shape)
+        for n in w.random.sample(range(3), 3):
+            cluster.insist("snapshot", "delete", f"v@s{n}", done=GONE)
+            w.dwell(0.5)
+            w.cut("--servers") if w.chance() else w.cut(any_server(w))
+            cluster.start()
+        wait_until(lambda: not says(w, "Waiting for") and not any(d["full"] for d in cluster.status()["drives"]), "room")
+        snapshots.read(w, "v@s3", guest.shape)
+        cluster.insist("volume", "delete", "filler", "--force", done=GONE)
+        time.sleep(3)
+
+
+@story_alone(light_load=True, servers=1, drive_size="128M")
+def flatten_called_off(w):
+    """A clone that is in use does not fit beside its parent. Its flattening is called off, and must keep no room."""
+    cluster, shape = w.cluster, Shape(64 * MIB)
+    w.stop_guest("steady")
+    cluster.must("volume", "delete", "steady")
+    with extra_volume(w, "image", shape.size) as image:
+        fill(w, image)
+        snapshots.take(w, image.machine, "image@gold")
+        snapshots.read(w, "image@gold", shape)
+        cluster.must("volume", "clone", "image@gold", "vm")
+        cluster.must("volume", "uri", "vm", "--gateway", w.host.gateway)
+        clone = w.guests["vm"] = Guest(w, "vm", shape, ["snapshot", "image@gold"], queues=0)
+        wait_until(clone.is_up, "the clone to be read")
+        w.complete("vm", [request(kind, n * MIB, BLOCK) for n, kind in enumerate(["write", "trim"] * 32)])
+        before, flattening = fullest(w), w.spawn(cluster.run, "volume", "flatten", "vm")
+        require(comes_true(lambda: fullest(w) > before + 0.15, 30), "the flattening takes no room")
+        cluster.insist("volume", "flatten", "vm", "--cancel")
+        w.wait_for(flattening, "a flattening that is called off")
+        w.dwell(1)
+        w.cut("--servers")
+        cluster.start()
+        cluster.wait_healthy()
+        w.do("the clone to be read", clone.read_back)
+        wait_until(lambda: fullest(w) < before + 0.05, "the room of a flattening that was called off", 60)
+        remove_extra_volume(w, "vm")

@@ -9,7 +9,7 @@
 It has room for 24. Beyond those it no longer guesses:
 
 - A gateway with an older receipt is refused, and the refusal is logged with its remedy. The group serves its other gateways. A lane that is connected is given a new receipt whenever it opens a stream after
-  a break, so only one that was cut off for all 24 is affected.
+  a break, so only one that opened none during all 24 is affected.
 - An older copy compares all its blocks. It is left alone if its source has an older block in the place of one that it knows to be saved, and no merge explains that.
 
 **A second hole** turned up on the way. A primary that had gone back in time used its forgotten rounds again, so a new write could get the version in a receipt. Rounds now begin at a multiple of the drive's count of starts, which etcd keeps.
@@ -22,3 +22,7 @@ The models have no receipts, so the rule is in none of them.
 
 **The cost.** One row of metadata for each copy, and up to eight after many power cuts. A drive that is out of rows keeps as few as three breaks. An epoch takes two more bytes in a message.
 A gateway that was cut off for 24 breaks must be restarted, even if nothing was lost. A member that was off for as many compares every object. The wire protocol and the copies' metadata changed.
+
+**The review** stalled a gateway that was not cut off, in 3 of 40 seeds. Every server restarted once a second for half a minute, and its streams never opened in the moments between. That is the cost above, and we kept it,
+since the alternative is to guess. The gateway's log now gives the remedy too, and [docs/limits.md](../docs/limits.md#a-gateway-misses-two-dozen-restarts-of-a-group) has it. A lane that only
+reads a group's snapshots no longer keeps a receipt that nothing would renew. The simulator's count of a copy's rows now leaves out those of breaks and stretches, and the reviewer found it as strict about fences.

@@ -20,3 +20,5 @@ asks for a settled one.
 The wire protocol and the copies' metadata changed.
 
 **Its limit.** A lone survivor's delta has a fixed base, so it cannot fill a gap. Such a witness keeps eight stretches.
+
+**The review** ran 30 seeds of a plot in which witnesses take 2 to 12 turns before both copies are lost. None failed.

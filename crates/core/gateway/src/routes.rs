@@ -62,6 +62,10 @@ impl Routes {
     pub fn leave(&mut self, id: GroupId, stream: RouteUser) {
         let group = self.group(id);
         group.streams.remove(&stream);
+        // Only a stream gets a receipt renewed, and one that grows too old can no longer be checked.
+        if !group.streams.iter().any(|it| matches!(it, RouteUser::Stream(_))) {
+            group.saved = SavedReceipt::NONE;
+        }
         if group.streams.is_empty() {
             let primary = group.primary();
             self.groups.remove(&id);
@@ -231,5 +235,29 @@ impl Routes {
             self.search(now, id, trouble, timing, outbox, timers);
         }
         hopeless
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_map::PermitKey;
+
+    use super::*;
+    use crate::context::StreamKey;
+
+    #[test]
+    fn a_receipt_ends_with_the_last_stream_that_could_have_it_renewed() {
+        let (mut routes, group, volume) = (Routes::default(), GroupId(0), VolumeId(1));
+        let streams = [0, 1].map(|stripe| RouteUser::Stream(StreamKey { volume, stripe }));
+        for user in streams.into_iter().chain([RouteUser::Sealed(group)]) {
+            routes.join(group, user, (volume, Claim::default()));
+        }
+        let version = Epoch { config: 1, round: 1 }.at(1);
+        let receipt = PermitKey::new([7; 32]).for_saved_receipts().sign(group, version);
+        routes.group(group).saved = receipt;
+        for (stream, left) in streams.into_iter().zip([receipt, SavedReceipt::NONE]) {
+            routes.leave(group, stream);
+            assert_eq!(routes.group(group).saved, left);
+        }
     }
 }

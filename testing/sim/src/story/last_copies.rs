@@ -4,7 +4,7 @@
 //!
 //! The cluster is that of the plots against witnesses.
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, VolumeId};
 use holdfast_checker::{BLOCK, Extent};
 use holdfast_drive::Drive;
 use holdfast_drive::sim::{Faults, Image};
@@ -21,7 +21,7 @@ use crate::dice::{micros, millis};
 use crate::remains::Remains;
 use crate::world::{Role, World};
 
-fn is_fetch_of_a_delta(message: &Message) -> bool {
+pub(super) fn is_fetch_of_a_delta(message: &Message) -> bool {
     let Message::Peer(envelope) = message else { return false };
     matches!(envelope.body, Body::Pull { query: Query::Blocks { newer_than: Some(_), .. }, .. })
 }
@@ -42,6 +42,7 @@ impl<'a> World<'a> {
             ("catch-up-meets-an-unsaved-write", Self::catch_up_meets_an_unsaved_write),
             ("read-meets-damage-in-two-layers", Self::read_meets_damage_in_two_layers),
             ("old-copy-meets-a-successors-marker", Self::old_copy_meets_a_successors_marker),
+            ("drive-that-was-let-go-returns", Self::drive_that_was_let_go_returns),
         ];
         self.write_everything();
         self.hatch(plots[self.scenario.seed as usize % plots.len()])
@@ -58,13 +59,17 @@ impl<'a> World<'a> {
         self.quiesce()
     }
 
-    /// The old copies return to a group that has spread its losses to one new copy, or to two.
-    fn survivor_is_damaged(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+    fn shorten_grace(&mut self) -> Result<(), Failure> {
         // Managers read this when they start.
         self.scenario.timers.rebuild_grace = millis(500);
         self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(1)));
         self.run_for(millis(2000))?;
-        self.await_health()?;
+        self.await_health()
+    }
+
+    /// The old copies return to a group that has spread its losses to one new copy, or to two.
+    fn survivor_is_damaged(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        self.shorten_grace()?;
         [b, c].into_iter().for_each(|id| self.cut_power(id));
         self.rot_everything(a);
         let old = self.first_group().config;
@@ -208,5 +213,79 @@ impl<'a> World<'a> {
         self.run_for(self.silence() * 4 + millis(1000))?;
         self.network.loses_all = None;
         Ok(())
+    }
+
+    /// Its copy was rebuilt elsewhere while it was dark, and all three have lost their blocks since. The
+    /// group may be short of standbys as it returns, and any machine may restart.
+    fn drive_that_was_let_go_returns(&mut self, [_, _, c]: Cast) -> Result<(), Failure> {
+        self.shorten_grace()?;
+        let drive = self.drive_in(c).expect("its server runs");
+        self.cut_power(c);
+        self.insist("a dark drive is not let go", |world| {
+            Ok((!world.first_group().lists(drive)).then_some(()))
+        })?;
+        self.run_for(millis(2000))?;
+        // The catalog may have changed since the drive left.
+        for slot in self.copies() {
+            self.rot_volumes(slot, |it| it != VolumeId::CATALOG);
+        }
+        self.nemesis.remains = Some(Remains::of(self));
+        self.quiesce()?;
+        let (record, copies) = (self.first_group(), self.copies());
+        let copy = self.dice.pick(&copies);
+        let is_spare = |&slot: &usize| self.drive_in(slot).is_some_and(|it| !record.counts(it));
+        let mut dark: Vec<_> = (0..self.slots.len()).filter(is_spare).collect();
+        dark.retain(|_| self.dice.chance(0.85));
+        dark.extend(self.dice.chance(0.6).then_some(copy));
+        dark.iter().for_each(|&id| self.cut_power(id));
+        self.run_for(millis(5000))?;
+        self.restore_power(c);
+        for _ in 0..self.dice.within(0..=3) {
+            let gap = self.dice.span(millis(1), millis(2000));
+            self.run_for(gap)?;
+            match self.dice.below(self.machines.len() * 2) {
+                id if id < self.machines.len() => self.cut_for(id, millis(1)),
+                _ => self.cut_site(&[]),
+            }
+        }
+        self.run_for(millis(10_000))?;
+        dark.into_iter().for_each(|id| self.restore_power(id));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Profile;
+    use crate::scenario::Scenario;
+
+    /// A dead guest's last writes are on the survivor alone, and rot there before it goes on. They were never
+    /// saved, and no later guest can have read them. Both other copies still have the saved blocks beneath.
+    fn survivors_tail_rots(world: &mut World<'_>, _: Cast) -> Result<(), Failure> {
+        let ([a, b, c], span) = (world.copies(), world.silence() / 2);
+        for slot in [b, c] {
+            world.afflict(slot, Faults::hung(), span + micros(1));
+        }
+        world.write_everything();
+        world.run_for(span)?;
+        world.cut_hypervisors();
+        world.rot_everything(a);
+        world.go_on_alone([a, b, c])?;
+        world.network.fetches_left = None;
+        world.quiesce()?;
+        [b, c].into_iter().for_each(|id| world.restore_power(id));
+        Ok(())
+    }
+
+    #[test]
+    #[should_panic(expected = "a block was lost without cause")]
+    fn known_bug_a_survivors_rotten_tail_destroys_the_saved_blocks_beneath() {
+        for seed in 0..5 {
+            let mut world = World::new(Scenario::draw(seed, Some(Profile::LastCopies)), None);
+            world.boot().unwrap();
+            world.write_everything();
+            world.hatch(("survivors-tail-rots", survivors_tail_rots)).unwrap();
+        }
     }
 }

@@ -246,6 +246,24 @@ fn nobody_is_told_to_overwrite_a_block_that_a_drive_which_was_let_go_may_have() 
     assert_says(&world.status(0), "not every drive has been asked");
 }
 
+/// The drive already says that it is a member again, and the copies have yet to say that they need it.
+#[test]
+fn nobody_is_told_to_overwrite_a_block_in_the_instant_after_a_drive_is_taken_back() {
+    let (mut world, drive, group) = let_go_while_dark();
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    let counted = servers_counted_in(&world, group);
+    for &server in &counted {
+        world.servers[server].bays[0].losses.push(Loss { group, volume, block: 3 });
+    }
+    world.script.slow_catch_up = true;
+    world.run(3);
+    world.managers.iter_mut().for_each(|it| it.deaf_to = counted.iter().copied().collect());
+    world.servers[0].up = true;
+    world.run(2);
+    assert!(world.groups()[group.0 as usize].member(drive).is_some());
+    assert_says(&world.status(0), "not every drive has been asked");
+}
+
 #[test]
 fn a_copy_that_was_let_go_before_a_loss_was_accepted_is_left_to_an_operator() {
     let (mut world, drive, group) = let_go_while_dark();

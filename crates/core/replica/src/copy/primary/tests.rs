@@ -134,6 +134,15 @@ fn a_receipt_that_can_no_longer_be_checked_stops_only_its_own_lane() {
     assert_eq!(showing(EPOCH.at(9), lineage), (vec![Reply::Closed(Closure::Behind)], false));
 }
 
+/// Nothing was lost, but the group has forgotten the breaks that would show it.
+#[test]
+#[should_panic(expected = "its guests wait until it is restarted")]
+fn known_bug_a_gateway_that_misses_two_dozen_restarts_of_a_group_is_refused() {
+    let lineage = after_epochs(Lineage::BREAKS as u32 + 1, at_the_fifth_write(), false);
+    let is_open = matches!(showing(EPOCH.at(5), lineage).0[..], [Reply::Opened { .. }, ..]);
+    assert!(is_open, "its guests wait until it is restarted");
+}
+
 #[test]
 fn an_idle_lane_is_given_a_new_receipt_before_its_own_is_too_old() {
     let lineage = after_epochs(2, at_the_fifth_write(), false);

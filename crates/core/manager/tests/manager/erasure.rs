@@ -257,10 +257,15 @@ fn nobody_is_told_to_overwrite_a_block_in_the_instant_after_a_drive_is_taken_bac
     }
     world.script.slow_catch_up = true;
     world.run(3);
-    world.managers.iter_mut().for_each(|it| it.deaf_to = counted.iter().copied().collect());
-    world.servers[0].up = true;
-    world.run(2);
+    let old_route = world.servers[counted[0]].routes[&group].clone();
+    (world.servers[0].up, world.script.needs) = (true, vec![drive]);
+    world.run(5);
     assert!(world.groups()[group.0 as usize].member(drive).is_some());
+    world.script.needs.clear();
+    for server in counted {
+        world.servers[server].routes.insert(group, old_route.clone());
+    }
+    world.run(1);
     assert_says(&world.status(0), "not every drive has been asked");
 }
 

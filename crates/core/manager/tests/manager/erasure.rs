@@ -1,7 +1,7 @@
 //! A drive that may hold the last good copy of a block stays in its group's record.
 
 use holdfast_block::{DriveId, Epoch, GroupId};
-use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request};
+use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request, Response};
 use holdfast_map::{Endpoint, Proposal};
 use holdfast_wire::control::{CopyState, Loss, ToManager};
 
@@ -265,8 +265,12 @@ fn nobody_is_told_to_overwrite_a_block_in_the_instant_after_a_drive_is_taken_bac
     for server in counted {
         world.servers[server].routes.insert(group, old_route.clone());
     }
-    world.run(1);
-    assert_says(&world.status(0), "not every drive has been asked");
+    // One report from each server.
+    (0..50).for_each(|_| world.tick());
+    let Ok(Response::Status(status)) = world.call(0, Request::Status { fresh: false }) else {
+        panic!("there is no status")
+    };
+    assert_says(&status, "not every drive has been asked");
 }
 
 #[test]

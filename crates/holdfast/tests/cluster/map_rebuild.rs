@@ -10,7 +10,9 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use holdfast_campaign::{Cluster, Role, eventually, shell};
 
-use crate::support::{MIB, connect, expect_at, json, loaded, noise, open, refused, save, spec};
+use crate::support::{
+    MIB, connect, expect_at, json, loaded, noise, one_drive_each, open, refused, save, spec,
+};
 
 const SIZE: usize = 4 * MIB;
 
@@ -249,5 +251,60 @@ fn an_old_member_that_is_forced_to_go_on_alone_is_refused_and_then_rebuilt() -> 
     let alone = shell::Running::start(&mut alone)?;
     expect_the_present_back(&mut cluster, &["etcd1", "etcd2", "etcd3"], &data)?;
     drop(alone);
+    cluster.finish()
+}
+
+/// Does what `status` advises until every group serves.
+fn follow_advice(cluster: &Cluster) -> Result<()> {
+    eventually("the groups to serve", || {
+        let status = cluster.status()?;
+        for command in ["map confirm", "trust-survivor --all --yes", "accept-loss --all --yes"] {
+            let name = format!("holdfast {}", command.trim_end_matches(" --all --yes"));
+            if status.problems.iter().any(|it| it.remedy.contains(&name)) {
+                shell::attempt(&mut cluster.command(command))?;
+            }
+        }
+        Ok(status.healthy.then_some(()))
+    })
+}
+
+/// The gateway remembers later configs than the one drive that is left, and the rebuilt map knows only that.
+#[test]
+fn a_running_guest_goes_on_after_the_loss_of_etcd_and_of_the_only_current_copies() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    let (mut disk, drives) =
+        (connect(&cluster.volume("db", "--size 4M")?)?, cluster.drive_paths()?);
+    save(&mut disk, &noise(1, SIZE))?;
+    cluster.freeze(&cluster.having(Role::Server)?)?;
+    cluster.save_drive(&drives[2])?;
+    start_all_but(&mut cluster, &[])?;
+    for round in 0..8 {
+        cluster.kill(&["server3"])?;
+        save(&mut disk, &noise(2 + round, SIZE))?;
+        cluster.start(&["server3"])?;
+        cluster.wait_healthy()?;
+    }
+    save(&mut disk, &noise(10, SIZE))?;
+
+    cluster.cut_servers(1)?;
+    cluster.kill(&cluster.having(Role::Manager)?)?;
+    destroy_etcd(&mut cluster)?;
+    drives[..2].iter().try_for_each(|drive| cluster.wipe_drive(drive))?;
+    cluster.roll_back_drive(&drives[2])?;
+    start_all_but(&mut cluster, &["server1", "server2"])?;
+    await_refusal_of_the_map(&cluster)?;
+    cluster.run("map rebuild --yes --accept-missing")?;
+    start_all_but(&mut cluster, &[])?;
+    follow_advice(&cluster)?;
+
+    let data = noise(11, SIZE);
+    thread::scope(|scope| {
+        let guest = scope.spawn(|| save(&mut disk, &data));
+        while !guest.is_finished() {
+            follow_advice(&cluster)?;
+        }
+        guest.join().expect("no panic")
+    })?;
+    expect_at(&mut disk, 0, &data)?;
     cluster.finish()
 }

@@ -259,7 +259,7 @@ fn after_loss<'a>(
     // The first will lead, and a primary always hears itself, so the best copy goes first.
     survivors.sort_by_key(|&drive| !group.counts(drive));
 
-    let mut padded = group.clone();
+    let mut padded = view.map.skip_missed_configs(group.clone());
     while !padded.suffices(&survivors) {
         let taken = racks(view, survivors.iter().copied());
         let chosen = placer.any_outside(&taken, id).ok_or_else(|| {

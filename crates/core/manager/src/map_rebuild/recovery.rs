@@ -30,6 +30,8 @@ use crate::mirror::{
 
 /// More than can have been committed to etcd without any drive noting them.
 const CONFIGS_SKIPPED: u32 = 1 << 10;
+/// More than a group can be ahead of every copy, of any group, that was found.
+const CONFIGS_SKIPPED_IN_DOUBT: u32 = 1 << 16;
 const IDS_SKIPPED: u32 = 1 << 16;
 /// Stand for the members of a group of which nothing was found, so that it stalls.
 const UNKNOWN_DRIVES: [DriveId; 2] = [DriveId(0), DriveId(1)];
@@ -79,6 +81,7 @@ impl Recovered {
         it.take_electorate();
         it.drop_stray_notices();
         it.note_unsurveyed_drives();
+        it.note_unused_configs();
         it.take_revocations(view, survey);
         it.take_counters(view);
         it.note_forks();
@@ -391,7 +394,7 @@ impl Recovered {
         let found = std::mem::take(&mut self.found);
         for (&id, group) in &found.groups {
             let mut record = group.route.record.clone();
-            // A doubtful group keeps its config, so that a later one is noticed if it turns up.
+            // A doubtful group keeps its config until it goes on, so that a later one wins if it turns up.
             if group.is_certain {
                 record.config = group.highest_config.saturating_add(CONFIGS_SKIPPED);
             } else {
@@ -470,6 +473,19 @@ impl Recovered {
         };
         (notices.unsurveyed, notices.last_rebuilt_volume) = (unsurveyed, self.last_skipped_id());
         self.put(Record::Notices(notices));
+    }
+
+    /// A running gateway may remember a config that was missed, and would ignore every lower one.
+    fn note_unused_configs(&mut self) {
+        if self.doubtful.is_empty() {
+            return;
+        }
+        let highest = self.found.groups.values().map(|it| it.highest_config).max().unwrap_or(0);
+        let record =
+            self.records.entry(Key::Notices).or_insert_with(|| Record::Notices(Notices::default()));
+        let Record::Notices(notices) = record else { unreachable!("each key has its own record") };
+        notices.first_unused_config =
+            highest.max(notices.first_unused_config).saturating_add(CONFIGS_SKIPPED_IN_DOUBT);
     }
 
     fn last_skipped_id(&self) -> VolumeId {

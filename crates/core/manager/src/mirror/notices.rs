@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, VolumeId};
+use holdfast_map::GroupRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{Limp, Limper, Mirror};
@@ -23,6 +24,8 @@ pub struct Notices {
     pub unsurveyed: BTreeSet<DriveId>,
     /// Where that rebuild had volumes' ids go on from.
     pub last_rebuilt_volume: VolumeId,
+    /// Above every config that a rebuild in doubt can have missed. A group skips to it before it goes on.
+    pub first_unused_config: u32,
     pub balancer_paused: bool,
     pub limps: BTreeMap<Limper, Limp>,
 }
@@ -67,6 +70,11 @@ impl Mirror {
 
     pub fn is_unsurveyed(&self, drive: DriveId) -> bool {
         self.notices.unsurveyed.contains(&drive) && !self.notices.removed.contains(&drive)
+    }
+
+    /// The same record, in a config that no lost map has given another meaning.
+    pub fn skip_missed_configs(&self, group: GroupRecord) -> GroupRecord {
+        GroupRecord { config: group.config.max(self.notices.first_unused_config), ..group }
     }
 
     /// The highest id that a volume can have which only such drives know of.

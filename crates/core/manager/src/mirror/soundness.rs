@@ -34,9 +34,8 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
         Record::RevisionBase(revision) | Record::Horizon(revision) => *revision < MOST_COUNTED,
         Record::Electorate(electorate) => electorate.announcement < MOST_COUNTED,
-        Record::Writer(..) | Record::LastVolume(_) | Record::Notices(_) | Record::Revoked(_) => {
-            true
-        }
+        Record::Notices(notices) => notices.first_unused_config < MOST_COUNTED_IN_32_BITS,
+        Record::Writer(..) | Record::LastVolume(_) | Record::Revoked(_) => true,
         Record::Unclaimed(_) | Record::Announcement | Record::Intent(_) => true,
     }
 }

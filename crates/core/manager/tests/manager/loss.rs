@@ -15,7 +15,7 @@ fn behind(holder: Option<DriveId>) -> Option<CopyState> {
     Some(CopyState::Stalled(Stall::BehindGateway { saved: SAVED, holder }))
 }
 
-fn accept(groups: &[GroupId]) -> AcceptLoss {
+pub fn accept(groups: &[GroupId]) -> AcceptLoss {
     AcceptLoss { groups: groups.to_vec(), ..AcceptLoss::default() }
 }
 

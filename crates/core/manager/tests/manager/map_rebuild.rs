@@ -8,16 +8,17 @@ use holdfast_manager::api::{
 use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::{Claim, Endpoint, GroupRecord, Member, Proposal, Route, Site};
 use holdfast_wire::catalog::Subject;
-use holdfast_wire::control::{LaneReport, Loss, ToManager};
+use holdfast_wire::control::{CopyState, LaneReport, Loss, Stall, ToManager};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::{Fence, Holder};
 
 use crate::etcd::Etcd;
 use crate::intents::snapshot;
+use crate::loss::accept;
 use crate::old_maps::{restart_managers, set_up};
 use crate::server::{DRIVE_BLOCKS, Server};
 use crate::volumes::{attach, lane, start};
-use crate::world::{ManagerNode, World, assert_says, create};
+use crate::world::{GRACE_S, ManagerNode, World, assert_says, create};
 
 const SIZE: u64 = 1 << 30;
 pub const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false, agreed: None };
@@ -174,6 +175,40 @@ fn an_operator_can_go_on_without_drives_that_are_dead() {
     world.run(10);
     world.call(0, Request::ConfirmMap).unwrap();
     assert_eq!(names(&mut world), ["db"]);
+}
+
+/// The other drives had gone on for many configs without the one that is left. Gateways remember that.
+#[test]
+fn a_group_in_doubt_goes_on_above_every_config_that_was_missed() {
+    for is_given_up in [false, true] {
+        let mut world = World::healthy(3, 6, 1);
+        let GroupRecord { id, config, primary, .. } = world.groups()[0];
+        let counted = Vec::from_iter(world.groups()[0].counted());
+        let (dead, missed) = (counted.iter().find(|&&it| it != primary).unwrap(), config + 2000);
+        lose_etcd_and_managers(&mut world);
+        set_up(&mut world, |server| {
+            let drive = DriveId(server as u64 * 256);
+            drive == primary || !counted.contains(&drive)
+        });
+        let (voters, missing) = (Vec::new(), vec![*dead]);
+        let stall = Stall::TooFewVotes { voters, outdated: vec![primary], missing };
+        world.script.primaries_say = Some(CopyState::Stalled(stall));
+        let accepting = RebuildMap { accept_missing: true, ..APPLY };
+        assert_eq!(rebuild(&mut world, 0, accepting).state, State::Done);
+        world.run(10);
+        world.call(0, Request::ConfirmMap).unwrap();
+        world.run(2 * GRACE_S);
+        assert!(world.groups()[0].config < missed, "the missed one would no longer win");
+
+        if is_given_up {
+            world.call(0, Request::AcceptLoss(accept(&[id]))).unwrap();
+            assert!(world.groups()[0].history_from > missed);
+        } else {
+            world.script.primaries_say = None;
+            world.run(5);
+            assert!(world.groups()[0].config > missed);
+        }
+    }
 }
 
 /// For each moment at which the first could be overtaken by a second, and then go on.

@@ -21,3 +21,7 @@ The test also showed that `status` did not ask for that rebuild while a lone sur
 
 **Tests.** `a_copy_with_writes_of_its_own_history_follows_no_manager_into_another` in the replica, and `map_rebuild::the_return_of_a_drive_that_only_a_missed_history_names_calls_for_another_rebuild`.
 The planted bugs are `missed-history-is-overtaken` and `only-named-drives-are-watched-for`.
+
+**The review** found that a second rebuild forgot those drives, if the groups had gone on meanwhile and were therefore certain. It now keeps them, and the volumes' doubts, until they have
+answered or been removed: `returns::a_second_rebuild_that_has_no_doubt_still_watches_for_the_drives_that_the_first_missed`, with the planted bug `second-rebuild-forgets-absent-drives`.
+The review also suspects that a copy could keep to its history needlessly, if it followed the losing side of a fork until its record had forgotten a term. Nobody has reproduced that.

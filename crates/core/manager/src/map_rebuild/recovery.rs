@@ -295,20 +295,32 @@ impl Recovered {
 
     fn note_doubtful_volumes(&mut self) {
         let before = self.highest_revision.saturating_add(REBUILD_MARGIN);
+        let is_settled = self.still_unsurveyed().is_empty();
         let mut records = std::mem::take(&mut self.records);
         for record in records.values_mut() {
             let Record::Volume(volume) = record else { continue };
             match self.may_lack_a_change(&volume.spec.groups) {
                 true => returns::doubt(volume, self.entries[&volume.spec.id][0].version, before),
-                false => volume.doubts.clear(),
+                false if is_settled => volume.doubts.clear(),
+                false => {}
             }
         }
         self.records = records;
     }
 
+    /// Those that an earlier rebuild went on without, and this one too. Groups that have gone on from
+    /// old copies since then are certain now, but those drives have what was missed all the same.
+    fn still_unsurveyed(&self) -> BTreeSet<DriveId> {
+        match self.records.get(&Key::Notices) {
+            Some(Record::Notices(it)) => &(&it.unsurveyed - &it.removed) - &self.heard,
+            _ => BTreeSet::new(),
+        }
+    }
+
     fn may_lack_entries(&self) -> bool {
         let has_had_loss = |group: &FoundGroup| group.route.record.history_from > 1;
         !self.damaged.is_empty()
+            || !self.still_unsurveyed().is_empty()
             || self.found.holes().next().is_some()
             || !self.found.are_all_certain()
             || self.found.groups.values().any(has_had_loss)
@@ -466,6 +478,7 @@ impl Recovered {
                 &self.silent_drives() | &self.needed_drives().iter().map(|it| it.drive).collect()
             }
         };
+        let unsurveyed = &unsurveyed | &self.still_unsurveyed();
         let mut notices = match self.records.remove(&Key::Notices) {
             Some(Record::Notices(notices)) => notices,
             _ if unsurveyed.is_empty() => return,

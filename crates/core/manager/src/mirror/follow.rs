@@ -226,7 +226,9 @@ impl Mirror {
             }
             Record::Notices(notices) => (self.notices, self.news.notices) = (notices, true),
             Record::BalanceRound(round) => self.balance_round = round,
-            Record::Revoked(serials) => self.revoked = serials,
+            Record::Revoked(serials) => {
+                (self.revoked, self.are_revocations_spread) = (serials, false)
+            }
             Record::Unclaimed(ids) => self.unclaimed = ids,
             Record::Electorate(electorate) => self.electorate = electorate,
             Record::Announcement => self.news.announcement = true,

@@ -61,6 +61,8 @@ pub struct Mirror {
     pub notices: Notices,
     pub balance_round: u64,
     pub revoked: BTreeSet<Serial>,
+    /// Whether that list has been handed out since it was last read from etcd.
+    pub are_revocations_spread: bool,
     pub unclaimed: BTreeSet<VolumeId>,
     pub intents: BTreeMap<Subject, Intent>,
     /// Empty until just before the first groups are founded.

@@ -20,9 +20,9 @@ pub struct Notices {
     pub removed: BTreeSet<DriveId>,
     /// Silent drives that an operator has said not to wait for. Each is struck out when it returns.
     pub given_up: BTreeSet<DriveId>,
-    /// Drives that the last rebuild of the map was in doubt about, and went on without.
+    /// Drives that a rebuild of the map went on without while in doubt, and that no later one has heard.
     pub unsurveyed: BTreeSet<DriveId>,
-    /// Where that rebuild had volumes' ids go on from.
+    /// Where the last rebuild had volumes' ids go on from.
     pub last_rebuilt_volume: VolumeId,
     /// Above every config that a rebuild in doubt can have missed. A group skips to it before it goes on.
     pub first_unused_config: u32,

@@ -362,7 +362,29 @@ fn a_revocation_that_one_rebuild_missed_is_found_by_the_next() {
     lose_etcd_and_managers(&mut world);
     world.catalogs.entries.extend(away);
     assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
-    assert_eq!(world.managers[0].core.revoked(), &[first, second].into());
+    assert_eq!(world.managers[0].core.poll_revocations(), Some(&[first, second].into()));
+}
+
+/// The first revocation is never saved. The last manager knows of it, and is away for the rest.
+#[test]
+fn a_manager_that_missed_a_rebuild_spreads_a_new_list_of_revocations_that_is_no_longer() {
+    let mut world = World::healthy(3, 3, 1);
+    let [first, second] = [1, 2].map(Serial);
+    world.catalogs.deaf_groups = world.groups().iter().map(|it| it.id).collect();
+    world.call(0, Request::Revoke { serials: vec![first] }).unwrap_err();
+    assert_eq!(world.managers[2].core.poll_revocations(), Some(&[first].into()));
+    assert_eq!(world.managers[2].core.poll_revocations(), None);
+
+    (world.etcd, world.managers[2].cut_from_etcd) = (Etcd::default(), true);
+    world.managers[..2].fill_with(|| ManagerNode::new(world.now));
+    world.run(10);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.catalogs.deaf_groups.clear();
+    world.call(0, Request::Revoke { serials: vec![second] }).unwrap();
+    assert_eq!(world.managers[2].core.poll_revocations(), None);
+    world.managers[2].cut_from_etcd = false;
+    world.run(70);
+    assert_eq!(world.managers[2].core.poll_revocations(), Some(&[second].into()));
 }
 
 #[test]

@@ -133,6 +133,18 @@ fn a_second_rebuild_without_the_drives_does_not_forget_what_the_first_missed() {
     assert_eq!(show(&mut world).snapshots, 1);
 }
 
+/// The groups have gone on from old copies, so the second rebuild is certain of them.
+#[test]
+fn a_second_rebuild_that_has_no_doubt_still_watches_for_the_drives_that_the_first_missed() {
+    let (mut world, away) = rebuilt_without([], [resize(), snapshot("first")]);
+    set_up(&mut world, |server| server > 0);
+    world.run(10);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run(10);
+    assert_eq!(bring_back(&mut world, away), [""; 0]);
+    assert_eq!(show(&mut world).snapshots, 1);
+}
+
 #[test]
 fn a_volume_that_was_changed_on_both_sides_keeps_the_later_change_and_the_size_and_is_named() {
     let (mut world, away) = rebuilt_without([], [resize(), snapshot("first")]);

@@ -16,8 +16,7 @@ use crate::api::{Credentials, warn_of_expiry};
 impl Process {
     /// Spreads what etcd says is revoked, and logs what has been refused.
     pub(super) fn oversee(&mut self, now: Time) {
-        let revoked = self.core.revoked();
-        if std::mem::replace(&mut self.revocations_spread, revoked.len()) != revoked.len() {
+        if let Some(revoked) = self.core.poll_revocations() {
             self.access.keyring.revoke(revoked.iter().copied());
         }
         while let Some(refusal) = self.core.poll_refusal() {

@@ -348,6 +348,9 @@ pub enum Stall {
     /// The copies that have the last writes are damaged, and nobody can vouch that `intact`, which
     /// lacks those writes, is not an old image. An operator must accept a possible loss.
     NewestIsDamaged { intact: DriveId },
+    /// As `NoSecondCopy`, but there is a drive to write to. Some of the last writes are damaged on `survivor`,
+    /// and no drive that answers has them. The `missing` may have those writes, or the blocks beneath.
+    SurvivorIsDamaged { survivor: DriveId, missing: Vec<DriveId> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

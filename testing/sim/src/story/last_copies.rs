@@ -253,39 +253,3 @@ impl<'a> World<'a> {
         Ok(())
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Profile;
-    use crate::scenario::Scenario;
-
-    /// A dead guest's last writes are on the survivor alone, and rot there before it goes on. They were never
-    /// saved, and no later guest can have read them. Both other copies still have the saved blocks beneath.
-    fn survivors_tail_rots(world: &mut World<'_>, _: Cast) -> Result<(), Failure> {
-        let ([a, b, c], span) = (world.copies(), world.silence() / 2);
-        for slot in [b, c] {
-            world.afflict(slot, Faults::hung(), span + micros(1));
-        }
-        world.write_everything();
-        world.run_for(span)?;
-        world.cut_hypervisors();
-        world.rot_everything(a);
-        world.go_on_alone([a, b, c])?;
-        world.network.fetches_left = None;
-        world.quiesce()?;
-        [b, c].into_iter().for_each(|id| world.restore_power(id));
-        Ok(())
-    }
-
-    #[test]
-    #[should_panic(expected = "a block was lost without cause")]
-    fn known_bug_a_survivors_rotten_tail_destroys_the_saved_blocks_beneath() {
-        for seed in 0..5 {
-            let mut world = World::new(Scenario::draw(seed, Some(Profile::LastCopies)), None);
-            world.boot().unwrap();
-            world.write_everything();
-            world.hatch(("survivors-tail-rots", survivors_tail_rots)).unwrap();
-        }
-    }
-}

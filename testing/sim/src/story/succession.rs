@@ -58,7 +58,7 @@ impl<'a> World<'a> {
     }
 
     /// The member that is being filled, and the group's other witness.
-    fn witness_slots(&mut self) -> Result<[usize; 2], Failure> {
+    pub(super) fn witness_slots(&mut self) -> Result<[usize; 2], Failure> {
         let record = self.first_group();
         let slots: Vec<_> = record.witnesses().map(|drive| self.slot_of(drive)).collect();
         slots.try_into().map_err(|_| self.explain("a survivor lacks a witness", String::new()))

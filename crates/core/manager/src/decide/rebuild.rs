@@ -93,6 +93,8 @@ pub fn review<'a>(
     next.trusted.take_if(|_| view.is_serving(group));
     next.copies_written_off = !view.is_serving(group)
         && (group.copies_written_off || has_lost_its_copies(view, config, group));
+    next.tail_given_up =
+        !view.is_serving(group) && (group.tail_given_up || waits_in_vain(view, group));
     next.has_no_old_copy = has_no_old_copy(view, config, group);
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
@@ -132,6 +134,12 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
         && group
             .counted()
             .all(|it| outdated.contains(&it) || (missing.contains(&it) && is_gone(it)))
+}
+
+/// No grace period ends this wait: a copy that returned after it would be overwritten.
+fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
+    matches!(view.stall(group.id), Some(Stall::SurvivorIsDamaged { missing, .. })
+        if missing.iter().all(|&drive| erasure::is_given_up(view, drive)))
 }
 
 /// A change of the record pauses the group, so this is first said when a merge is waiting for it.

@@ -26,6 +26,7 @@ enum Verdict {
     LoneSurvivor,
     AwaitsDrive,
     MapWentBackwards,
+    SurvivorIsDamaged,
     NoSecondCopy,
     NeedsManager,
     Peering,
@@ -114,6 +115,7 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
             (Some(Doubt::Survivor(it)), _) if !group.counts(it) => Verdict::OldCopyAndWitness,
             (Some(Doubt::Survivor(_)), _) => Verdict::LoneSurvivor,
             (None, Some(Stall::MapWentBackwards)) => Verdict::MapWentBackwards,
+            (None, Some(Stall::SurvivorIsDamaged { .. })) => Verdict::SurvivorIsDamaged,
             (None, Some(Stall::NoSecondCopy { .. })) => Verdict::NoSecondCopy,
             (None, Some(Stall::NeedsManager)) => Verdict::NeedsManager,
             (None, _) => Verdict::Peering,
@@ -227,6 +229,14 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             stalled("the map is older than the drives"),
             "Run `holdfast map rebuild`, or start etcd on its newest data.",
         ),
+        Verdict::SurvivorIsDamaged => status.critical(
+            stalled("one copy is left, and some of its last writes are damaged. The rest may be read"),
+            format!(
+                "{} If they are gone for good, `holdfast remove` gives them up. The damaged blocks \
+                 then read as errors until they are rewritten.",
+                bring_back()
+            ),
+        ),
         Verdict::NoSecondCopy => status.critical(
             stalled("the data is safe, and may be read, but there is no second copy to write to"),
             format!(
@@ -319,8 +329,11 @@ fn bring_back(view: View, groups: &[GroupId]) -> String {
             drives.insert(drive);
             left_alone.extend(loss::is_left_alone(view, group, drive).then_some(drive));
         }
-        if let Some(Stall::TooFewVotes { missing, .. } | Stall::NoSecondCopy { missing, .. }) =
-            view.stall(*id)
+        if let Some(
+            Stall::TooFewVotes { missing, .. }
+            | Stall::NoSecondCopy { missing, .. }
+            | Stall::SurvivorIsDamaged { missing, .. },
+        ) = view.stall(*id)
         {
             drives.extend(missing);
         }

@@ -41,6 +41,7 @@ impl Mirror {
         group.members.iter().all(|member| member.rack == self.rack_id(member.drive))
             && group.trusted.is_none()
             && !group.copies_written_off
+            && !group.tail_given_up
             && group.counted().count() == COPIES
             && group.excused.is_empty()
             && x != y

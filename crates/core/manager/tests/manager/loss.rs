@@ -409,6 +409,29 @@ fn copies_are_written_off_at_once_when_both_have_failed() {
     }
 }
 
+/// A copy that returned after the grace period would have its blocks overwritten by markers.
+#[test]
+fn a_damaged_survivor_waits_until_an_operator_gives_the_other_copies_up() {
+    let mut world = World::healthy(4, 8, 1);
+    let (away, _) = stall_without_the_third_copy(&mut world);
+    let (survivor, missing) = (world.groups()[0].primary, vec![away]);
+    let stall = Stall::SurvivorIsDamaged { survivor, missing };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.run(2 * GRACE_S);
+    assert!(!world.groups()[0].tail_given_up);
+    let status = world.status(0);
+    let advice = status.problems.iter().find(|it| it.what.contains("are damaged")).unwrap();
+    assert!(advice.remedy.contains(&away.to_string()) && advice.remedy.contains("holdfast remove"));
+
+    let place = Place { kind: PlaceKind::Drive, name: away.to_string() };
+    world.call(0, Request::Remove { place }).unwrap();
+    world.run(10);
+    assert!(world.groups()[0].tail_given_up);
+    world.script.primaries_say = None;
+    world.run(10);
+    assert!(!world.groups()[0].tail_given_up, "the group serves again");
+}
+
 /// The first group's survivor waits for an operator, and its third copy is away. Gives that copy's
 /// drive and server.
 fn stall_without_the_third_copy(world: &mut World) -> (DriveId, usize) {

@@ -164,8 +164,9 @@ pub fn source(
     let Some(&(drive, own)) = line.next() else {
         return Ok(Source { drive: authority, has_fallback_source: false });
     };
-    // A copy that was dropped for being late still shows what the last epoch had saved.
-    let was_counted_last = |said: &ReplicaInfo| said.activated == voters[0].1.activated;
+    // A copy that was dropped for being late still shows what was saved. The authority has activated
+    // later epochs by now, but none of those has had a write.
+    let was_counted_last = |said: &ReplicaInfo| said.activated >= voters[0].1.head.epoch;
     let is_seconded = answers.iter().any(|&(other, said)| {
         let can_second = votes(record, other, said) || was_counted_last(said);
         other != drive && can_second && rank(said) <= rank(own) && could_be_whole(said)

@@ -37,5 +37,5 @@ recruit that becomes a witness now has that recruit answer first.
 and reads go on. Those are the writes of the last moment, or of the last second if the survivor has restarted. The survivor cannot tell whether the write was saved, so it also waits
 when going on would have been harmless. Otherwise there is one more round of pulls, for blocks that were about to be pulled anyway. The wire protocol and the map changed.
 
-**What is left.** A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
+**What is left.** A drive that goes dark while it is being drained counts as given up. A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
 write that it loses on every drive.

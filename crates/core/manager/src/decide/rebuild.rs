@@ -138,8 +138,10 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
 
 /// No grace period ends this wait: a copy that returned after it would be overwritten.
 fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
-    matches!(view.stall(group.id), Some(Stall::SurvivorIsDamaged { missing, .. })
-        if missing.iter().all(|&drive| erasure::is_given_up(view, drive)))
+    let Some(Stall::SurvivorIsDamaged { missing, .. }) = view.stall(group.id) else { return false };
+    // A drive can be removed only once its groups serve without it, so a drain must do.
+    let is_drained = |drive| view.map.is_leaving(drive) && !view.is_up(drive);
+    missing.iter().all(|&drive| erasure::is_given_up(view, drive) || is_drained(drive))
 }
 
 /// A change of the record pauses the group, so this is first said when a merge is waiting for it.

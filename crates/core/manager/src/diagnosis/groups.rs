@@ -232,7 +232,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::SurvivorIsDamaged => status.critical(
             stalled("one copy is left, and some of its last writes are damaged. The rest may be read"),
             format!(
-                "{} If they are gone for good, `holdfast remove` gives them up. The damaged blocks \
+                "{} If they are gone for good, `holdfast drain` gives them up. The damaged blocks \
                  then read as errors until they are rewritten.",
                 bring_back()
             ),

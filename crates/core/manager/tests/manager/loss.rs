@@ -421,10 +421,10 @@ fn a_damaged_survivor_waits_until_an_operator_gives_the_other_copies_up() {
     assert!(!world.groups()[0].tail_given_up);
     let status = world.status(0);
     let advice = status.problems.iter().find(|it| it.what.contains("are damaged")).unwrap();
-    assert!(advice.remedy.contains(&away.to_string()) && advice.remedy.contains("holdfast remove"));
+    assert!(advice.remedy.contains(&away.to_string()) && advice.remedy.contains("holdfast drain"));
 
     let place = Place { kind: PlaceKind::Drive, name: away.to_string() };
-    world.call(0, Request::Remove { place }).unwrap();
+    world.call(0, Request::Drain { place }).unwrap();
     world.run(10);
     assert!(world.groups()[0].tail_given_up);
     world.script.primaries_say = None;

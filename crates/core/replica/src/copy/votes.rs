@@ -347,6 +347,13 @@ mod tests {
         assert_eq!(drive(&record.after_accepting_loss(&[A, B, C]).unwrap(), &[C, B]), Ok(A));
     }
 
+    #[test]
+    fn a_dropped_copy_seconds_a_fallback_source_after_the_authority_has_activated_again() {
+        let damaged = ReplicaInfo { activated: Epoch { round: 2, ..EPOCH }, ..at(9) };
+        let answers = [(A, &at(5)), (B, &damaged), (C, &at(5))];
+        assert_eq!(source(&record(&[A, B]), &answers, B, &[B]).map(|it| it.drive), Ok(A));
+    }
+
     /// The source activates at once, and a copy that objects to it never does.
     #[test]
     fn an_accepted_loss_goes_back_to_the_copy_that_objected() {

@@ -141,6 +141,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [The host that flattened a clone could change that clone's snapshots](bug-flattening-host-changes-snapshots.md)
 - [The flush storm did not build up on a busy machine](bug-flush-storm-never-builds-up.md)
 - [A flush succeeded although its copies had gone](bug-flush-succeeds-without-copies.md)
+- [An idle drive that hung only on writes passed for a sound one](bug-idle-drive-hangs-on-writes.md)
 - [After a forced takeover the old guest hung](bug-forced-takeover-hangs-the-guest.md)
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)
 - [A format changed, and its version did not](bug-format-changes-under-its-version.md)

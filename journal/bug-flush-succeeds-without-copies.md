@@ -42,8 +42,7 @@ QEMU and the flush of another, on another gateway, for one guest's. That rule no
 
 ## What is left
 
-A drive that answers reads and hangs only on writes passes its probes. It is found when something is written, as before
-(`known_bug_an_idle_drive_that_hangs_only_on_writes_passes_its_probes`).
+A drive that answered reads and hung only on writes passed its probes. That has [since been fixed](bug-idle-drive-hangs-on-writes.md), except for barriers.
 
 ## The cost
 

@@ -30,7 +30,7 @@ mod store;
 mod tree;
 
 pub use api::*;
-pub use disk::layout::{Layout, OWNER_ADDRESS, Tuning};
+pub use disk::layout::{Layout, OWNER_ADDRESS, PROBE_ADDRESSES, Tuning};
 pub use disk::superblock::FORMAT_VERSION;
 pub use format::Format;
 pub use recovery::Recovery;

@@ -98,7 +98,8 @@ fn clean_flushes_cause_no_drive_io() -> Result<()> {
     let count = |which: fn(sim::Counters) -> u64| -> Result<u64> {
         Ok(drives.iter().map(|path| sim::counters(path).map(which)).sum::<Result<_, _>>()?)
     };
-    let (writes, reads) = (|| count(|it| it.writes + it.barriers), || count(|it| it.reads));
+    let (writes, reads) = (|| count(|it| it.blocks_written), || count(|it| it.reads));
+    let saves = || count(|it| it.barriers + it.fua_writes);
     let at_first = writes()?;
     save(&mut disk, &noise(1, 16 * MIB))?;
     assert!(writes()? > at_first, "the counters must be seen to move");
@@ -106,14 +107,15 @@ fn clean_flushes_cause_no_drive_io() -> Result<()> {
     // Checkpoints and scrubs come and go by themselves. But if flushes cost anything, even in
     // batches, there is never a long spell of flushing with no I/O but the probes of idle drives.
     eventually("two seconds of flushes without drive I/O", || {
-        let (start, before, mut flushes) = (Instant::now(), (writes()?, reads()?), 0);
+        let (start, before, mut flushes) = (Instant::now(), (saves()?, writes()?, reads()?), 0);
         while flushes < 2000 || start.elapsed() < Duration::from_secs(2) {
             disk.flush()?;
             flushes += 1;
         }
-        let after = (writes()?, reads()?);
+        let after = (saves()?, writes()?, reads()?);
         let probes = (start.elapsed().as_millis() as u64 / 200 + 1) * drives.len() as u64;
-        Ok((after.0 == before.0 && after.1 - before.1 <= probes).then_some(()))
+        let most = (after.1 - before.1).max(after.2 - before.2);
+        Ok((after.0 == before.0 && most <= probes).then_some(()))
     })?;
     cluster.finish()
 }

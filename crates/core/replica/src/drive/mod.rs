@@ -14,6 +14,7 @@ mod pulse;
 mod recover;
 mod scrub;
 mod stability;
+mod write_pulse;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -128,8 +129,9 @@ impl Drive {
             Stage::Recovering(it) => it.is_computing().then(|| now + LOOK_AT_RECOVERY_EVERY),
             Stage::Blank => Some(now + LOOK_AT_RECOVERY_EVERY),
             Stage::Open(it) => {
-                let for_store = it.store().wake_at().filter(|_| !self.lacks_lease(now));
-                for_store.into_iter().chain([it.pulse.wake_at(now)]).min()
+                let to_write =
+                    it.store().wake_at().into_iter().chain([it.write_pulse.wake_at(now)]);
+                to_write.filter(|_| !self.lacks_lease(now)).chain([it.pulse.wake_at(now)]).min()
             }
             Stage::Formatting(_) | Stage::Failed { .. } => None,
         };
@@ -283,7 +285,15 @@ impl Drive {
             let activity = self.activity();
             self.logged.log(&self.slot, activity);
         }
-        let Some(request) = request else { return self.open()?.pulse.poll_probe(now) };
+        let Some(request) = request else {
+            let open = self.open()?;
+            let read = open.pulse.poll_probe(now);
+            return if lacks_lease {
+                read
+            } else {
+                read.or_else(|| open.write_pulse.poll_probe(now))
+            };
+        };
         if let Stage::Open(open) = &mut self.stage {
             count(open.counters(), &request.operation);
         }
@@ -297,7 +307,10 @@ impl Drive {
     /// This thread did not run for `span`, so completions may be waiting unread.
     pub fn excuse(&mut self, span: Duration) {
         self.in_flight.iter_mut().for_each(|(_, sent)| *sent = *sent + span);
-        self.open().into_iter().for_each(|open| open.pulse.excuse(span));
+        if let Some(open) = self.open() {
+            open.pulse.excuse(span);
+            open.write_pulse.excuse(span);
+        }
     }
 
     /// Runs timers, and says whether any of them is close.

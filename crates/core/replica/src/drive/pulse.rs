@@ -12,11 +12,11 @@ use std::time::Duration;
 use holdfast_block::Time;
 use holdfast_drive::{Buffer, Completion, Operation, Request};
 
-const PROBE_AFTER: Duration = Duration::from_millis(200);
+pub const PROBE_AFTER: Duration = Duration::from_millis(200);
 /// Counted from the first probe. The rest of the second is for the news to reach the gateways.
-const SILENT_AFTER: Duration = Duration::from_millis(650);
+pub const SILENT_AFTER: Duration = Duration::from_millis(650);
 /// Drives that hang at one moment are probed at different ones. All are past this before the first is silent.
-const FALTERS_AFTER: Duration = Duration::from_millis(400);
+pub const FALTERS_AFTER: Duration = Duration::from_millis(400);
 const MOST_PROBES: usize = 16;
 /// A store's own tags are small.
 const FIRST_TAG: u64 = 1 << 48;
@@ -232,23 +232,5 @@ mod tests {
             rig.pass(1001);
             assert_eq!(rig.to_store as u64, tag + 1);
         }
-    }
-
-    /// The drive is given every read, and no write ever reaches it or ends.
-    #[test]
-    #[should_panic(expected = "it passes for a sound drive")]
-    fn known_bug_an_idle_drive_that_hangs_only_on_writes_passes_its_probes() {
-        let Rig { mut now, mut pulse, mut drive, .. } = Rig::new();
-        for _ in 0..10_000 {
-            now = now + Duration::from_millis(1);
-            while let Some(completion) = drive.poll(now) {
-                pulse.handle_completion(now, completion);
-            }
-            let is_read = |it: &Request| matches!(it.operation, Operation::Read { .. });
-            if let Some(probe) = pulse.poll_probe(now).filter(is_read) {
-                drive.submit(now, probe);
-            }
-        }
-        assert!(pulse.is_silent(now), "it passes for a sound drive");
     }
 }

@@ -8,7 +8,7 @@ use holdfast_block::Time;
 use holdfast_drive::sim::{SimConfig, SimDrive};
 use holdfast_drive::{Drive, Operation, Request, blocking};
 use holdfast_replica::{Bay, Claims, Shard};
-use holdfast_store::OWNER_ADDRESS;
+use holdfast_store::{OWNER_ADDRESS, PROBE_ADDRESSES};
 use holdfast_wire::Node;
 use holdfast_wire::control::DriveState;
 
@@ -63,7 +63,8 @@ impl Rig {
     }
 
     fn carry_out(&mut self, server: usize, request: Request) {
-        if matches!(request.operation, Operation::Write { block, .. } if block != OWNER_ADDRESS) {
+        let is_stores = |block| block != OWNER_ADDRESS && !PROBE_ADDRESSES.contains(&block);
+        if matches!(request.operation, Operation::Write { block, .. } if is_stores(block)) {
             self.writers.push(server);
             self.writers.dedup();
         }

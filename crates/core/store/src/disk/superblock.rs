@@ -11,7 +11,7 @@ use super::layout::{Layout, MAX_ROOT_PAGES, SUPERBLOCK_SLOTS, Tuning};
 use super::node::{Totals, Tree};
 use crate::Identity;
 
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;
 /// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.
 pub const MARK_ADDRESS: u64 = 256;
 pub const MAX_SESSIONS: usize = 64;

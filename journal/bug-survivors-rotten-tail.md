@@ -35,7 +35,7 @@ recruit that becomes a witness now has that recruit answer first.
 
 **The cost** is availability. One damaged block among a lone survivor's unsettled writes stops all writes to its group, until the other copies return or are given up. `status` says so,
 and reads go on. Those are the writes of the last moment, or of the last second if the survivor has restarted. The survivor cannot tell whether the write was saved, so it also waits
-when going on would have been harmless. Otherwise there is one more round of pulls, for blocks that were about to be pulled anyway. The wire protocol and the map changed.
+when going on would have been harmless. If only one of the copies that return lacks the write, it takes `trust-survivor`, as it always has with two voters. Otherwise there is one more round of pulls, for blocks that were about to be pulled anyway. The wire protocol and the map changed.
 
 **What is left.** A drive that goes dark while it is being drained counts as given up. A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
 write that it loses on every drive.

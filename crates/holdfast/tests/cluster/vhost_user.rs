@@ -203,7 +203,11 @@ fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
     let (mut disk, mut reader) = (Client::connect(&socket(&uri))?, connect(&uri)?);
     let starts: Vec<_> = (1..100).map(|object| (object * MIB - HALF) as u64).collect();
     for &offset in &starts {
-        disk.submit(offset, Command::Write { offset, data: vec![2; 2 * HALF].into(), fua: false });
+        let mut data = vec![2; 2 * HALF];
+        for half in [0, HALF] {
+            data[half + 8..][..8].copy_from_slice(&(offset + half as u64).to_le_bytes());
+        }
+        disk.submit(offset, Command::Write { offset, data: data.into(), fua: false });
     }
     disk.send()?;
     let halves = |disk: &mut holdfast_nbd::client::Client| -> Result<usize> {
@@ -211,7 +215,23 @@ fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
             starts.iter().map(|&at| disk.read(at, 2 * HALF as u32)).collect();
         Ok(found?.iter().filter(|data| data[0] != data[2 * HALF - 1]).count())
     };
-    eventually("a write to be half done", || Ok((halves(&mut reader)? > 0).then_some(())))?;
+    // A read would wait for the other half. So each half has its offset in it, and is sought on the drives.
+    let mut earlier = Vec::new();
+    eventually("a write to stay half done", || {
+        std::thread::sleep(Duration::from_secs(1));
+        let mut landed = std::collections::HashSet::new();
+        for drive in cluster.drive_paths()? {
+            let medium = std::fs::read(drive)?;
+            let ours = medium.chunks(BLOCK).filter(|block| block[..8] == [2; 8]);
+            landed.extend(
+                ours.filter_map(|block| Some(u64::from_le_bytes(*block[8..].first_chunk()?))),
+            );
+        }
+        let is_half = |at: &u64| landed.contains(at) != landed.contains(&(at + HALF as u64));
+        let stays = earlier.iter().any(is_half);
+        earlier = starts.iter().copied().filter(is_half).collect();
+        Ok(stays.then_some(()))
+    })?;
 
     let mut creating = cluster.command("snapshot create disk@s").spawn()?;
     eventually("the snapshot to be recorded", || {

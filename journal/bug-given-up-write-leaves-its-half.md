@@ -49,3 +49,6 @@ A rest that comes with a pin is now answered without being written again. Our fi
 
 A guest that has lost its pin sends the whole write again, and that still lands after the tool's, as any resend beside a second writer always could. The write is unanswered until then, so no promise is broken.
 We did not try to recognise it by its bytes. A guest that had been reset could send the same bytes as a new write, and to skip that would lose it.
+
+**Two tests with real processes** in `vhost_user::` used a read to see that a write was half done, and so waited for ever. They now find the one half on the drives, and not the other, twice
+in a row. What they then demand is unchanged.

@@ -141,6 +141,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [The host that flattened a clone could change that clone's snapshots](bug-flattening-host-changes-snapshots.md)
 - [The flush storm did not build up on a busy machine](bug-flush-storm-never-builds-up.md)
 - [A flush succeeded although its copies had gone](bug-flush-succeeds-without-copies.md)
+- [An idle drive that hung only on writes passed for a sound one](bug-idle-drive-hangs-on-writes.md)
 - [After a forced takeover the old guest hung](bug-forced-takeover-hangs-the-guest.md)
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)
 - [A format changed, and its version did not](bug-format-changes-under-its-version.md)
@@ -227,7 +228,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Status said to overwrite a block that a drive still held](bug-status-says-to-overwrite-before-asking.md)
 - [Strangers grew a gateway by a gigabyte](bug-strangers-swell-a-gateway.md)
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
-- [A survivor's rotten tail destroys the saved blocks beneath](bug-survivors-rotten-tail.md)
+- [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)
 - [Trimming a whole volume could leave its drives full for good](bug-trim-on-full-drives.md)

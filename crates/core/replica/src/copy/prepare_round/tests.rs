@@ -224,3 +224,28 @@ fn a_standby_that_rests_is_better_than_no_witness_when_a_server_is_lost() {
         assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), Some(witnesses));
     }
 }
+
+/// `B` is dead, and so is the standby. Its replacement has been filled from `A`, and is to be counted.
+#[test]
+fn a_recruit_is_counted_without_waiting_for_the_dead_copy_in_its_rack() {
+    let (mut record, heir) = (record(&[A, B], &[]), DriveId(5));
+    let member = holdfast_map::Member { drive: heir, counted_since: None, ..record.members[1] };
+    record.members.push(member);
+    let mut it = Fixture::new(record);
+    let mut round = PrepareRound::start(&mut it.cx(), Question::Prepare(EPOCH));
+    [B, C, W].into_iter().for_each(|drive| round.record_unavailable(drive));
+    let info = ReplicaInfo { unbroken: true, ..answer(A).info };
+    let survivor = || Answer { info: info.clone(), ..answer(A) };
+    let info = ReplicaInfo { caught_up_in: EPOCH, ..ReplicaInfo::default() };
+    let recruit = || Answer { info: info.clone(), ..answer(heir) };
+    round.record(survivor());
+    round.record(recruit());
+    let counted = vec![A, B, heir];
+    assert_eq!(round.verdict(&mut it.cx()), Some(Verdict::Recount { counted: counted.clone() }));
+    // Both of the living are asked again, since they may have gone dark with the standby.
+    for again in [survivor(), recruit()] {
+        assert_eq!(round.witnesses_for(&mut it.cx(), &counted, None, &[]), None);
+        round.record(again);
+    }
+    assert_eq!(round.witnesses_for(&mut it.cx(), &counted, None, &[]), Some(vec![]));
+}

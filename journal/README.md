@@ -171,6 +171,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
 - [A drive that was let go while dark erased the last good copy of a block](bug-let-go-drive-erases-the-last-copy.md)
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
+- [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
+- [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use holdfast_manager::api::{PlaceKind, Request};
+use holdfast_manager::api::{LimpKind, PlaceKind, Request};
+use holdfast_map::GroupRecord;
 
 use super::limps::{GRACE, MOST_MEMBER_CHANGES};
 use crate::Failure;
@@ -39,6 +40,9 @@ impl World<'_> {
     }
 
     pub(super) fn strain(&mut self) -> Result<(), Failure> {
+        if self.scenario.has_erratic_probation() {
+            return self.serve_an_erratic_probation();
+        }
         let calm = self.calm_p99()?;
         let (server, rack) = self.path_with_writes();
         let bytes_per_second = Some(self.dice.within(128..=1024) << 10);
@@ -53,6 +57,17 @@ impl World<'_> {
             }
             _ => self.slow_every_gateway()?,
         }
+        self.recover()
+    }
+
+    /// Every drive has hiccups of up to 200 ms. They must not keep a server out once its link is cured.
+    fn serve_an_erratic_probation(&mut self) -> Result<(), Failure> {
+        let server = self.dice.pick(&self.machines_of(Role::Server));
+        self.machines[server].limp.delay = millis(40);
+        self.insist("a slow link is not found", |world| {
+            Ok(world.status()?.limps.iter().any(|it| it.kind == LimpKind::Server).then_some(()))
+        })?;
+        self.tally.add("judged", "probations-among-erratic-drives", 1);
         self.recover()
     }
 
@@ -71,12 +86,19 @@ impl World<'_> {
     /// As when thousands of volumes attach at once, every server takes long to answer every gateway,
     /// although the servers hear each other well. Another primary would be no better.
     fn slow_every_gateway(&mut self) -> Result<(), Failure> {
-        let primaries = |world: &Self| Vec::from_iter(world.groups().iter().map(|it| it.primary));
-        let (before, delay) = (primaries(self), self.dice.span(millis(500), millis(1500)));
+        let (before, delay) = (self.groups(), self.dice.span(millis(500), millis(1500)));
+        // The balancer may move a first member at any time, and the lead then goes to the new copy.
+        let has_another_primary = |(now, then): (&GroupRecord, &GroupRecord)| {
+            let is_new = then.member(now.primary).is_none()
+                || then.moving.is_some_and(|it| it.to == now.primary);
+            now.primary != then.primary && !(is_new && now.members[0].drive == now.primary)
+        };
         for gateway in self.machines_of(Role::Gateway) {
             self.machines[gateway].limp.delay = delay;
         }
-        let has_moved = self.run_until(millis(6000), |world| primaries(world) != before)?;
+        let has_moved = self.run_until(millis(6000), |world| {
+            world.groups().iter().zip(&before).any(has_another_primary)
+        })?;
         self.machines.iter_mut().for_each(|machine| machine.limp = Limp::default());
         match has_moved {
             true => {

@@ -32,6 +32,8 @@ struct Spell {
     began: Time,
     last_at: Time,
     last: Measurement,
+    /// How many more of its operations have been very late than not. With none more, the spell is over.
+    surplus: u64,
 }
 
 /// Of one operation on one copy.
@@ -49,8 +51,15 @@ impl Timings {
     pub fn note(&mut self, now: Time, drive: DriveId, measurement: Measurement) {
         if measurement.late_by >= Some(GRAVE) {
             self.grave_spells.retain(|_, spell| now - spell.last_at < REMEMBERED_FOR);
-            let began = self.grave_spells.get(&drive).map_or(now, |spell| spell.began);
-            self.grave_spells.insert(drive, Spell { began, last_at: now, last: measurement });
+            let so_far = self.grave_spells.get(&drive).map(|spell| (spell.began, spell.surplus));
+            let (began, surplus) = so_far.map_or((now, 1), |(began, surplus)| (began, surplus + 1));
+            self.grave_spells
+                .insert(drive, Spell { began, last_at: now, last: measurement, surplus });
+        } else if let Some(spell) = self.grave_spells.get_mut(&drive) {
+            spell.surplus -= 1;
+            if spell.surplus == 0 {
+                self.grave_spells.remove(&drive);
+            }
         }
         self.tally(drive, measurement);
     }
@@ -123,6 +132,19 @@ mod tests {
         timings.note(Time(0), DriveId(1), measurement);
         let report = timings.take_report(RackId(1)).unwrap();
         assert_eq!(report.drives[0].1.on_the_way.took, Histogram::default());
+    }
+
+    #[test]
+    fn hiccups_with_quick_writes_between_them_make_no_spell() {
+        let (mut timings, drive, took) = (Timings::default(), DriveId(1), GRAVE * 2);
+        let late = Measurement { blocks: 1, took, drive_time: took, late_by: Some(took) };
+        for now in [Time(0), Time(0) + LASTING] {
+            timings.note(now, drive, Measurement { late_by: None, ..late });
+            timings.note(now, drive, late);
+        }
+        timings.take_report(RackId(1));
+        timings.note_resting(Time(0) + LASTING, drive);
+        assert_eq!(timings.take_report(RackId(1)), None);
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub struct FollowerProgress {
     pub may_use_headroom: bool,
     /// It has one unless writes wait for it.
     pub backlog: Option<Backlog>,
-    /// Times it, if it has a backlog and has caught up.
+    /// Times it, if it has a backlog.
     pub latecomer: Latecomer,
     pub ack: Ack,
     /// Of the credits.

@@ -307,10 +307,9 @@ impl Sequencer {
         for progress in &mut self.followers {
             let Some(backlog) = &mut progress.backlog else { continue };
             backlog.note_saved(self.durable);
-            if progress.ack.ready {
-                let (sequence, blocks, others_took) = (self.durable, done.blocks, self.latency);
-                progress.latecomer.start(Saved { sequence, blocks, at: cx.now(), others_took });
-            }
+            let (sequence, blocks, others_took) = (self.durable, done.blocks, self.latency);
+            let leeway = if progress.ack.ready { Duration::ZERO } else { cx.timing().retry() };
+            progress.latecomer.start(Saved { sequence, blocks, at: cx.now(), others_took, leeway });
             progress.drain_backlog(cx, self.epoch);
         }
         Some(done.origin)

@@ -37,6 +37,8 @@ pub struct Saved {
     pub blocks: u32,
     pub at: Time,
     pub others_took: Duration,
+    /// A copy that is catching up is slowed by that. Within this time, it counts as no slower than the others.
+    pub leeway: Duration,
 }
 
 impl Latecomer {
@@ -49,6 +51,7 @@ impl Latecomer {
         let now = cx.now();
         while let Some(it) = self.0.pop_front_if(|it| it.sequence <= durable) {
             let (blocks, took) = (it.blocks, now - it.at);
+            let took = if took < it.leeway { took.min(it.others_took) } else { took };
             let late_by = (took >= it.others_took * 2).then(|| took - it.others_took);
             cx.shared.timings.note(now, drive, Measurement { blocks, took, drive_time, late_by });
         }

@@ -1,4 +1,5 @@
 use holdfast_wire::catalog::{Entry, Subject};
+use holdfast_wire::lateness::Lateness;
 use holdfast_wire::peer::{Body, Follow, Order, ReplicaInfo, Reserve};
 use holdfast_wire::stream::{ParentRelation, Write};
 
@@ -682,4 +683,51 @@ fn a_limping_copy_is_waited_for_until_a_witness_can_take_its_place_or_it_is_stuc
         assert_eq!(proposal_beside_a_slow_copy(delay, true), None);
     }
     assert_eq!(proposal_beside_a_slow_copy(2000, true), Some(vec![A, B]));
+}
+
+/// `C` takes `millis` over one write, while the roster ticks. Gives what managers are told of it.
+fn report_on_one_wait(rig: &mut Rig, millis: u32) -> Lateness {
+    let mut roster = Roster::new(&rig.it.cx());
+    let sequence = rig.sequencer.last + 1;
+    rig.append();
+    [A, B].into_iter().for_each(|drive| _ = rig.ack(drive, sequence, sequence));
+    rig.sequencer.next_durable(&mut rig.it.cx());
+    for _ in 0..millis / 10 {
+        rig.it.pass(Duration::from_millis(10));
+        roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+    }
+    rig.hear(C, |ack| {
+        (ack.held, ack.durable, ack.drive_micros) = (sequence, sequence, millis * 1000)
+    });
+    rig.sequencer.next_durable(&mut rig.it.cx());
+    let report = rig.it.shared.timings.take_report(holdfast_map::RackId(0)).unwrap();
+    report.drives.iter().find(|(drive, _)| *drive == C).map(|it| it.1).unwrap_or_default()
+}
+
+/// The group has been idle, so the last that was heard of the copy's server is old.
+#[test]
+fn a_drives_hiccup_is_one_late_write_and_is_not_held_against_its_server() {
+    for counted in [&[A, B, C][..], &[A, B]] {
+        for (millis, is_hiccup) in [(190, true), (400, false)] {
+            let mut rig = Rig::new(counted);
+            rig.hear(C, |ack| (ack.ready, ack.echo) = (true, Some(0)));
+            rig.it.pass(Duration::from_secs(1));
+            let said = report_on_one_wait(&mut rig, millis);
+            let is_once = (said.operations, said.in_drive.late[0]) == (1, 1);
+            assert_eq!(is_once, is_hiccup, "{counted:?} {said:?}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_is_catching_up_is_judged_by_its_quick_writes_too() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.hear(C, |ack| ack.ready = false);
+    for (millis, late) in [(0, 0), (40, 0), (60, 1)] {
+        let said = report_on_one_wait(&mut rig, millis);
+        assert_eq!(
+            (said.operations, said.in_drive.late[0], said.in_drive.took[0]),
+            (1, late, late)
+        );
+    }
 }

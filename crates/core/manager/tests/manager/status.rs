@@ -266,3 +266,21 @@ fn a_twin_servers_first_report_does_not_pass_for_a_replacement() {
     let is_rebuilding = world.groups().iter().any(|it| it.members.len() > 3 && it.moving.is_none());
     assert!(!is_rebuilding, "a drive that works is written off");
 }
+
+/// The first machine reports its drive all along, but as hung or starting.
+#[test]
+fn a_twins_first_report_does_not_replace_a_drive_that_is_reported_but_not_up() {
+    use holdfast_wire::control::DriveState;
+    for state in [DriveState::Starting, DriveState::Hung] {
+        let mut world = World::healthy(4, 4, 1);
+        world.script.slow_catch_up = true;
+        world.servers[0].bays[0].state = state.clone();
+        world.run(6);
+        let mut twin = Server::new(0, 0, 1);
+        twin.bays[0] = Bay { known_starts: Some(1), ..Bay::blank(DriveId(99)) };
+        let report = ToManager::Report(twin.report(&Default::default(), &world.script));
+        world.tell(0, Endpoint::Shard(twin.id), report);
+        let drives = world.managers[0].core.status(world.now).drives;
+        assert!(drives.iter().all(|it| it.condition != DriveCondition::Replaced), "{state:?}");
+    }
+}

@@ -30,6 +30,15 @@ lines, addresses and operator's commands, so nothing that those carry can tell t
 | Date it when its gateway next hears from the managers, to cover the lag | A gateway that is cut off could hear only after story 2 has run its course. |
 | Put the order in the [full name](../docs/design/gateway.md#full-names) | The name is fixed when the destination starts, before anybody knows which story this is. |
 
+**Why it cannot be refused beforehand.** The stories are the same up to the write, so whatever is refused earlier is refused in both.
+
+| Refuse | What else that refuses |
+|---|---|
+| A destination that finds no source | Every guest that is restored from a file. And the stories remain if both QEMUs are destinations, and an earlier source is running. |
+| Any QEMU that opens the disk while a destination has yet to write | The source of story 1, which is just as rightful. Also the next migration of a guest that has only read, until its last source has quit, and every boot while a destination's host is dead. |
+
+The second would at least fail when a QEMU starts, and not later. But it would fail operators who have started everything in the right order, to spare those who have not.
+
 A full fix needs QEMU's monitor. That would let the gateway run any command as QEMU's user, and libvirt, which keeps it, always starts the source first anyway.
 
 ## The fix for a port in the command line
@@ -53,6 +62,19 @@ The destination is still refused if its gateway hears of the writer only after t
 `identity::a_destination_that_is_seen_to_wait…` catches `waiting-destination-overtaken` and `waiting-destinations-tie`, and `a_destination_that_has_waited_is_overtaken…` catches `waits-for-ever`.
 
 **The cost.** One more flag in a guest's note. A lane reads the list of sockets and of processes once for each destination that it would otherwise refuse.
+
+## The same doubt, the other way round
+
+A reviewer found that it can also let a stale guest in. Two destinations, C and then B, are started while their source runs. The source stays after the migration.
+
+| | The guest goes | B's first write must |
+|---|---|---|
+| 3 | to C, writes there, and goes on to B | succeed |
+| 4 | to B, writes nothing, goes on to C, and writes there. An operator then continues B, which the guest has left | fail |
+
+Again every gateway gets the same requests in the same order. Story 3 is the usual order and story 4 takes two mistakes, so B succeeds in both. It then writes with a stale memory of the disk, and C gets errors.
+`known_bug_a_source_that_was_started_after_its_destination_can_be_continued` shows that. B's port would tell the stories apart only if its gateway looked at the very time of C's write. A look that comes later
+would refuse ordinary migrations, so we did not build it. libvirt starts a destination only from a guest that has arrived, and ends the source, so it never gets here.
 
 ## A second way in, which is mended
 

@@ -43,13 +43,33 @@ even finish opening a drive that it had lost. This is fixed: a request that ends
 `a_request_that_ends_after_its_lease_counts_only_if_the_lease_is_renewed` holds up each request of a start in turn, and catches `late-completion-counts`. It costs one more
 read before a drive goes on that has been stuck, or whose server has been paused, for 5 s.
 
-**It overwrites some block of the new owner's.** That is still open, and `known_bug_a_write_that_is_held_up_outlasts_its_lease` shows it. No protocol of reads and writes can
-prevent it. Take a server that has died, and one that is cut off with a write on its way. The newcomer reads the same bytes from the device in both cases, for as long as
-the delay lasts. It must take the drive in the first case, or drives could not be moved. So it takes it in the second, and the write then lands.
+**It overwrites some block of the new owner's.** That is still open, and `known_bug_a_write_that_is_held_up_outlasts_its_lease` shows it.
+
+### Why that cannot be fixed
+
+Take two histories, in which server B is started with a device that bears server A's mark.
+
+| | Server A | B must |
+|---|---|---|
+| 1 | has died, and the drive has been moved | take the drive and write to it, since promise D7 says that a moved drive is accepted |
+| 2 | is cut off from everybody, and one of its writes is still on the way to the device | write nothing, since that write will land on top |
+
+B can learn only from the device and from the network. The device holds the same bytes in both, and A sends nothing in both, for as long as the delay lasts. In history 1, B writes after
+some time. Let the delay in history 2 be longer than that, and B writes there too. So D7 and safety conflict, and they do so only for an owner that is dead or cut off.
+
+To refuse the situation beforehand does not do either. An exclusive open is known only to one machine's kernel: we make one, and it keeps out a second server on the same machine and path.
+A reservation in the device is exact, since B can have the device reject A's writes. But a virtual or networked disk need not offer one, so there the two histories remain.
+
+### An attempt that we withdrew
+
+We built a server that refuses any block device with another's mark, until an operator has released it with a new command, as ZFS does with a pool that was not exported. Two marks and Lamport's splitter
+settled the race for a new device without a clock. Against the simulated drive it worked: with any pair of the two servers' requests held up, only one of them ever wrote. But it answers history 1 wrongly,
+so it breaks D7 for every moved drive and every renamed server, in order to guard a cluster that is set up wrongly. It is the fix to take if that promise is ever given up.
 
 | Option | Why not |
 |---|---|
 | A longer wait | It moves the limit, and every moved drive pays for it. |
 | The new owner avoids the blocks that the old one may be writing | Those are the superblocks, the journal's end and any free block. |
 | The old owner spoils the mark when its late write ends, so that the new one stops | The damage is done by then. A running store reads by checksum and soon leaves that part of its journal behind, but a restart must replay it. |
-| A reservation in the device | It is the only exact way. We still have no device to test one on. |
+| Ask the managers whether the old owner still reports the drive | It would cover an owner that is heard, but not history 2. It needs a new question before a drive is recovered, and was not built. |
+| A reservation, on the devices that have one | We still have none to test on, and a mistake would lock a sound drive away. It was not built. |

@@ -556,3 +556,13 @@ fn a_destination_that_has_waited_is_overtaken_by_one_that_has_its_sources_date()
     let is_refused = first.ask(write(0, 2)) == SUPERSEDED;
     assert!(is_refused || step(&second) != Some(Move::Yield), "a stale guest takes the volume");
 }
+
+/// The guest has passed through it without writing, and has written at a destination that was started
+/// earlier. That looks just like a guest that comes from there.
+#[test]
+#[should_panic(expected = "a stale guest takes the volume")]
+fn known_bug_a_source_that_was_started_after_its_destination_can_be_continued() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
+    assert!(rig.ask(write(0, 1)) == SUPERSEDED, "a stale guest takes the volume");
+}

@@ -45,7 +45,7 @@ Three tests expected the write to be given up, and now expect it to be finished 
 
 **Review.** A reviewer ran 20,000 random histories of a vhost-user guest beside an NBD tool, with full drives, no reserve, power cuts and restarts. Every request was answered, and nothing panicked.
 The changed tests were judged as strict as before, or stricter. The reviewer also showed that a write could take effect twice: the gateway finished it for a tool, the tool overwrote it, and the guest then sent its rest.
-A rest that comes with a pin is now answered without being written again. Our first version knew it by its bytes, and the reviewer showed that a neighbour's failure made it forget. It now goes by the pin.
+A rest that comes with a pin is now answered without being written again. Our first version knew it by its bytes, and the reviewer showed that a neighbour's failure made it forget. It now goes by the pin. A later reviewer read that against rests of several parts, reused addresses and the gateway's own tries, and found nothing.
 
 A guest that has lost its pin sends the whole write again, and that still lands after the tool's, as any resend beside a second writer always could. The write is unanswered until then, so no promise is broken.
 We did not try to recognise it by its bytes. A guest that had been reset could send the same bytes as a new write, and to skip that would lose it.

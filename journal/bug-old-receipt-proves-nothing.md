@@ -14,6 +14,10 @@ It has room for 24. Beyond those it no longer guesses:
 
 **A second hole** turned up on the way. A primary that had gone back in time used its forgotten rounds again, so a new write could get the version in a receipt. Rounds now begin at a multiple of the drive's count of starts, which etcd keeps.
 
+**A bug that the fix caused.** The simulator found a guest that hung after a migration, in seed 9100164 of `migrations`. Its new gateway had once served a volume in that group, and had kept the receipt
+because a visit or a clone's parent kept the route. Only a stream has its receipt renewed, so this one grew too old although the gateway was never cut off. A lane now drops a group's receipt with its last
+stream there, as it always did when nothing else kept the route. `moving::a_receipt_is_not_kept_while_the_volume_is_away` catches `receipt-outlives-its-streams`.
+
 **What would not do.** A longer list of epochs, with a refusal beyond it. A group can go through dozens of epochs in a bad minute, so that would stop guests after an ordinary partition. Breaks take a restart of all of a group's copies,
 with writes between them. We first left every older copy alone, and the simulator, which cuts the power hundreds of times while one drive is away, raised that false alarm at once.
 

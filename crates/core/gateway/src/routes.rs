@@ -1,7 +1,7 @@
 //! Who leads each group, and whether that shard can be heard.
 //!
-//! Invariant: a group's route, epoch and saved version never go backwards, and there is a link
-//! exactly for each shard that leads some group in use.
+//! Invariant: a group's route, epoch and saved version never go backwards while it has streams, and
+//! there is a link exactly for each shard that leads some group in use.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -62,6 +62,10 @@ impl Routes {
     pub fn leave(&mut self, id: GroupId, stream: RouteUser) {
         let group = self.group(id);
         group.streams.remove(&stream);
+        // Only a stream has its receipt renewed, and one that grew too old would shut the lane out.
+        if !group.streams.iter().any(|it| matches!(it, RouteUser::Stream(_))) {
+            group.saved = SavedReceipt::NONE;
+        }
         if group.streams.is_empty() {
             let primary = group.primary();
             self.groups.remove(&id);

@@ -470,7 +470,8 @@ impl Lane {
         if is_overtaken && origin == Origin::Remote {
             return self.dismiss(id);
         }
-        let is_out_of_date = is_overtaken && state == ClientState::New(Reason::Arrival);
+        let is_arriving = state == ClientState::New(Reason::Arrival);
+        let is_out_of_date = is_overtaken && is_arriving;
         // One that connects during a handover has seen nothing, and need not share this term's fate.
         let has_the_volume = visiting.is_none() && visits.handover.is_none();
         let state = if is_new && has_the_volume && !is_out_of_date {
@@ -501,6 +502,8 @@ impl Lane {
                     (note.generation, note.term) = (generation, Some(term))
                 }
                 ClientState::New(_) => note.generation = generation,
+                // The managers forget a refusal at the next invitation, and its source goes on writing.
+                ClientState::Refused if is_arriving => note.joined = 0,
                 ClientState::Refused | ClientState::Ended => {}
             });
         }

@@ -566,3 +566,18 @@ fn known_bug_a_source_that_was_started_after_its_destination_can_be_continued() 
     change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
     assert!(rig.ask(write(0, 1)) == SUPERSEDED, "a stale guest takes the volume");
 }
+
+/// Its source has gone on, and has written. The host is then invited anew, and its gateway restarts.
+#[test]
+fn a_destination_that_has_been_turned_down_stays_so() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    let tag = rig.begin(write(0, 1));
+    let Some(Move::Ask(asked)) = step(&rig) else { panic!("it does not ask") };
+    change_visits(&mut rig, |grant| {
+        (grant.visits.newest_writer, grant.visits.visitors[0].refused) = (1, asked.asker);
+    });
+    assert_eq!(rig.answer(tag), SUPERSEDED);
+    change_visits(&mut rig, |grant| grant.visits.visitors[0].refused = None);
+    rig.kill();
+    assert!(ask_anew(&mut rig, NEWCOMER, write(0, 1)) == SUPERSEDED, "a stale guest asks again");
+}

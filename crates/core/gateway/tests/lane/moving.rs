@@ -387,3 +387,17 @@ fn a_relayed_flush_goes_by_no_report_that_may_have_lain_in_a_socket() {
     rig.pass(5000);
     assert_eq!(rig.relayed.len(), 1);
 }
+
+/// A visit keeps the groups' routes, but nothing would renew their receipts.
+#[test]
+fn a_receipt_is_not_kept_while_the_volume_is_away() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.save();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    hand_over(&mut rig, THERE);
+    rig.groups[0].frozen = true;
+    hand_over(&mut rig, HERE);
+    let open = stream::Request::Open { saved: SavedReceipt::NONE, handed_over: true };
+    assert_eq!(rig.groups[0].inbox[0].request, open);
+}

@@ -103,8 +103,15 @@ pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>
     if volume.visits.visitors.is_empty() {
         return Ok(Step::Done(volume));
     }
-    let visits = ended(&volume.visits);
+    let mut visits = ended(&volume.visits);
+    overtake_destinations(&mut visits);
     Ok(Step::Edit(layers::save(map, VolumeRecord { visits, ..volume.clone() })))
+}
+
+/// Once they have been sent away, the owner no longer says who writes. So a guest that has reached one
+/// of them must count as out of date, in case its host is invited again or is given the volume.
+fn overtake_destinations(visits: &mut Visits) {
+    visits.newest_writer = visits.date();
 }
 
 fn newcomer(gateway: GatewayId, since: u64, is_invited: bool) -> Visitor {
@@ -138,8 +145,12 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         }
         (Move::Leave, None) => drop(visitors.remove(place(by)?)),
         (Move::Dismiss { gateway, since }, pending) if by == owner && !was_yielded => {
-            visitors.remove(place(gateway).filter(|&it| visitors[it].since == since)?);
+            let gone = visitors.remove(place(gateway).filter(|&it| visitors[it].since == since)?);
             *handover = pending.filter(|it| it.to != gateway);
+            // Another visitor's guest may be on its way, and keeps the record up to date meanwhile.
+            if gone.is_present && !visitors.iter().any(|it| it.is_present) {
+                overtake_destinations(&mut volume.visits);
+            }
         }
         (Move::Extend { gateway, since, extensions }, None) if by == owner => {
             let is_due = |it: &Visitor| it.since == since && it.extensions < extensions;

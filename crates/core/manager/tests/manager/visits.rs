@@ -75,8 +75,41 @@ fn news_of_a_writer_voids_a_request_and_outlasts_the_visit() {
     make_now(&mut world, "a", Move::NewWriter(joined + 1));
     assert_eq!(serial(&mut world), joined);
     assert!(!make_now(&mut world, "a", Move::NewWriter(joined)).visitors[0].awaits_handover);
-    world.volume(0, Request::Dismiss { name: "db".into() });
     assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, joined);
+    world.volume(0, Request::Dismiss { name: "db".into() });
+    let visits = &grants(&mut world, "a")[0].visits;
+    assert_eq!(visits.newest_writer, visits.date());
+}
+
+/// Its guest has arrived and stays idle. Others then write, of whom the owner has nobody to tell.
+#[test]
+fn a_destination_that_has_been_dismissed_is_out_of_date_and_a_later_one_is_not() {
+    for is_by_owner in [false, true] {
+        let mut world = visited();
+        let visits = |world: &mut World| grants(world, "a")[0].visits.clone();
+        let joined = visits(&mut world).date();
+        make_now(&mut world, "b", Move::Present);
+        let (gateway, since) = (GatewayId::named("b"), visits(&mut world).visitors[0].since);
+        match is_by_owner {
+            true => make_now(&mut world, "a", Move::Dismiss { gateway, since }),
+            false => world.volume(0, Request::Dismiss { name: "db".into() }),
+        };
+        world.volume(0, attach("b", true));
+        let visits = &grants(&mut world, "b")[0].visits;
+        assert!(joined < visits.newest_writer, "a stale guest goes on");
+        assert!(visits.newest_writer <= visits.date());
+    }
+}
+
+#[test]
+fn the_end_of_one_visit_spares_anothers_destination() {
+    let mut world = visited();
+    world.volume(0, invite("c"));
+    ["b", "c"].into_iter().for_each(|it| _ = make_now(&mut world, it, Move::Present));
+    let (gateway, since) =
+        (GatewayId::named("b"), grants(&mut world, "a")[0].visits.visitors[0].since);
+    assert_eq!(make_now(&mut world, "a", Move::Dismiss { gateway, since }).visitors.len(), 1);
+    assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, 0);
 }
 
 /// The visitor's guests go on, so one that has been overtaken must still be known.

@@ -1,7 +1,7 @@
 //! A drive that may hold the last good copy of a block stays in its group's record.
 
 use holdfast_block::{DriveId, Epoch, GroupId};
-use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request};
+use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request, Response};
 use holdfast_map::{Endpoint, Proposal};
 use holdfast_wire::control::{CopyState, Loss, ToManager};
 
@@ -244,6 +244,33 @@ fn nobody_is_told_to_overwrite_a_block_that_a_drive_which_was_let_go_may_have() 
     world.run(3);
     assert!(world.groups()[group.0 as usize].member(drive).is_none());
     assert_says(&world.status(0), "not every drive has been asked");
+}
+
+/// The drive already says that it is a member again, and the copies have yet to say that they need it.
+#[test]
+fn nobody_is_told_to_overwrite_a_block_in_the_instant_after_a_drive_is_taken_back() {
+    let (mut world, drive, group) = let_go_while_dark();
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    let counted = servers_counted_in(&world, group);
+    for &server in &counted {
+        world.servers[server].bays[0].losses.push(Loss { group, volume, block: 3 });
+    }
+    world.script.slow_catch_up = true;
+    world.run(3);
+    let old_route = world.servers[counted[0]].routes[&group].clone();
+    (world.servers[0].up, world.script.needs) = (true, vec![drive]);
+    world.run(5);
+    assert!(world.groups()[group.0 as usize].member(drive).is_some());
+    world.script.needs.clear();
+    for server in counted {
+        world.servers[server].routes.insert(group, old_route.clone());
+    }
+    // One report from each server.
+    (0..50).for_each(|_| world.tick());
+    let Ok(Response::Status(status)) = world.call(0, Request::Status { fresh: false }) else {
+        panic!("there is no status")
+    };
+    assert_says(&status, "not every drive has been asked");
 }
 
 #[test]

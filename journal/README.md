@@ -129,6 +129,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
+- [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)

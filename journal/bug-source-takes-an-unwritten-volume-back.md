@@ -60,6 +60,12 @@ A reviewer attacked it with tests of the lane. A TCP destination could not be ro
 - After a handover that came to nothing, a tool that merely opens the volume at the destination ends the source's right to it. We keep that, since the tool may have relied on what it read.
   `holdfast volume uri` for the source's host, before its guest goes on, restores the right.
 
+## A bug that the fix caused
+
+`a_guest_migrates_over_vhost_user_while_things_fail` once waited in vain for an idle volume to follow its guest. A process loses its command line before it closes its sockets, so a source that was ending
+could pass for one that the gateway cannot see, and was given ten minutes to reconnect. The logs of that run do not prove it, but killing a source and leaving it unreaped showed the same at once.
+A process whose start was seen now never counts as hidden because it has ended. `a_process_that_is_ending_is_not_taken_for_a_hidden_one` catches `ending-process-passes-for-hidden`.
+
 ## The cost
 
 Wire protocol 15 and map format 10. One change in etcd every ten minutes for each invitation. A restart or a handover takes up to 15 minutes from an invitation,

@@ -72,6 +72,7 @@ pub enum Program {
     BootedQemu,
     /// `qemu-storage-daemon`, `qemu-nbd` and the like, which reconnect as QEMU itself does.
     QemuTool,
+    /// Also any process that is ending.
     Other,
     /// The gateway cannot see the process.
     Unseen,

@@ -58,7 +58,18 @@ pub fn read_proc(pid: u64, file: &str) -> io::Result<String> {
 }
 
 pub fn program(guest: GuestId) -> io::Result<Program> {
-    Ok(program_started_by(&read_proc(pid(guest), "cmdline")?))
+    let command_line = read_proc(pid(guest), "cmdline")?;
+    // A process loses its command line before it closes its sockets. That does not make it a hidden
+    // one, which might reconnect.
+    let is_ending = || {
+        let is_denied = |it: io::Error| it.kind() == io::ErrorKind::PermissionDenied;
+        !started_at(guest).is_zero()
+            && !fs::read(format!("/proc/{}/cmdline", pid(guest))).is_err_and(is_denied)
+    };
+    Ok(match program_started_by(&command_line) {
+        Program::Unseen if is_ending() => Program::Other,
+        program => program,
+    })
 }
 
 pub fn was_started_with(guest: GuestId, volume: &str) -> io::Result<bool> {
@@ -130,6 +141,19 @@ mod tests {
         ] {
             assert_eq!(names_socket(line, "db"), is_named, "{line}");
         }
+    }
+
+    #[test]
+    fn a_process_that_is_ending_is_not_taken_for_a_hidden_one() {
+        let mut child = std::process::Command::new("true").spawn().unwrap();
+        let guest = with_pid(child.id().into()).unwrap();
+        while !read_proc(pid(guest), "stat").unwrap().contains(") Z ") {
+            std::thread::sleep(TICK);
+        }
+        let unreaped = program(guest).unwrap();
+        child.wait().unwrap();
+        assert_eq!([unreaped, program(guest).unwrap()], [Program::Other; 2]);
+        assert_eq!(program(GuestId(0)).unwrap(), Program::Unseen);
     }
 
     #[test]

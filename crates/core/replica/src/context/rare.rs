@@ -49,7 +49,6 @@ rare_paths! {
     PullOvertakenByWrite "pull overtaken by a write",
     SourceBlockDamaged "source block damaged",
     DamagedSourcePassedOver "damaged authority passed over",
-    DamagedTailFound "lone voter's tail found damaged",
     PurgedEarly "volume deleted to make room for a sync",
     FencePulled "fence pulled",
     GapPulled "delete found by a sync",

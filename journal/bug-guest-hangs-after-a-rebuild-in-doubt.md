@@ -17,3 +17,7 @@ its absent drives before one of those.
 
 **Tests.** `map_rebuild::a_running_guest_goes_on_after_the_loss_of_etcd_and_of_the_only_current_copies` on real processes, and the manager's `a_group_in_doubt_goes_on_above_every_config_that_was_missed`.
 The planted bugs are `proposal-reuses-missed-configs` and `loss-reuses-missed-configs`.
+
+**What the same trials showed.** If no copy of a group was found, its loss was accepted, and its drives then returned, `status` asked for another rebuild. That was refused for "two unrelated
+groups", with advice about new drives, since the record that the first rebuild made up has another origin. Such a record now has no rival. The test is
+`a_group_that_was_given_up_whole_is_not_taken_for_two_when_its_drives_return`, and the planted bug is `stand-in-has-a-rival`.

@@ -15,7 +15,7 @@ use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Holder;
 
 use super::findings::shortened;
-use super::groups::{FoundGroup, FoundGroups};
+use super::groups::{FoundGroup, FoundGroups, UNKNOWN_DRIVES};
 use super::returns;
 use super::survey::Survey;
 use crate::LONGEST_NAME;
@@ -33,8 +33,6 @@ const CONFIGS_SKIPPED: u32 = 1 << 10;
 /// More than a group can be ahead of every copy, of any group, that was found.
 const CONFIGS_SKIPPED_IN_DOUBT: u32 = 1 << 16;
 const IDS_SKIPPED: u32 = 1 << 16;
-/// Stand for the members of a group of which nothing was found, so that it stalls.
-const UNKNOWN_DRIVES: [DriveId; 2] = [DriveId(0), DriveId(1)];
 /// Where those are said to be. Nothing may be sent there.
 pub const UNKNOWN_SHARD: ShardId = ShardId { server: ServerId(0), index: 0 };
 

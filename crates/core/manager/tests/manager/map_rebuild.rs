@@ -627,6 +627,31 @@ fn the_old_servers_of_a_cluster_that_has_grown_cannot_rebuild_its_map() {
 
 /// The old servers and some empty ones are a read quorum, and hold no copy of the new groups.
 #[test]
+fn a_group_that_was_given_up_whole_is_not_taken_for_two_when_its_drives_return() {
+    let mut world = World::new(9, 9, 1);
+    let config = holdfast_manager::Config { groups_per_drive: 1, ..Default::default() };
+    world.managers.fill_with(|| ManagerNode::with(world.now, config.clone()));
+    world.run_until_healthy(20);
+    world.volume(0, create("db", SIZE, 1));
+    let lost = world.groups().remove(0);
+    let away = Vec::from_iter(lost.counted().map(|drive| drive.0 as usize / 256));
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |server| !away.contains(&server));
+    let accepting = RebuildMap { accept_missing: true, ..APPLY };
+    assert_eq!(rebuild(&mut world, 0, accepting).state, State::Done);
+    world.run(5);
+    world.call(0, Request::AcceptLoss(accept(&[lost.id]))).unwrap();
+    world.run(5);
+    let history_from = world.groups()[0].history_from;
+
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |_| true);
+    let again = rebuild(&mut world, 0, APPLY);
+    assert_eq!(again.state, State::Done, "{}", again.detail);
+    assert_eq!(world.groups()[0].history_from, history_from);
+}
+
+#[test]
 fn a_read_quorum_does_not_overlook_groups_that_lie_wholly_on_the_others() {
     let mut world = World::healthy(3, 3, 1);
     grow(&mut world);

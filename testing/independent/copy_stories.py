@@ -24,6 +24,7 @@ from faults import (
     erase_etcd,
     extra_volume,
     fill,
+    find_blocks,
     frozen,
     holders,
     insist_on_rebuild,
@@ -43,7 +44,7 @@ from faults import (
 )
 from guest import Machine
 from ownership_stories import new_machine, run
-from record import BLOCK, SECTOR
+from record import BLOCK, SECTOR, contents
 from workload import DENSE, MIB, Shape, cover, request, spread
 
 
@@ -344,7 +345,7 @@ def one_rack_left(w):
 
 
 @story
-def storm(w, ending=lambda: None):
+def storm(w, ending=lambda: None, cuts_hosts=True, more_steps=()):
     """Slow drives, cold blocks, and many kinds of fault in any order. No drive loses data."""
     cluster, servers, serviced = w.cluster, w.cluster.named("server"), set()
 
@@ -353,7 +354,7 @@ def storm(w, ending=lambda: None):
         time.sleep(w.random.uniform(2, 5))
 
     def cut_all():
-        w.cut_site() if w.chance() else w.cut("--servers")
+        w.cut_site() if w.chance() and cuts_hosts else w.cut("--servers")
         start_all_but(w, *shuffled(w, servers)[: w.random.randint(0, 2)])
 
     def change_sides():
@@ -372,6 +373,7 @@ def storm(w, ending=lambda: None):
 
     commands, steps = [], [cut_two, cut_all, cut_all, change_sides, change_sides, freeze, service, cluster.start]
     steps += [lambda: w.cut(any_server(w)), lambda: cluster.start(any_server(w)), lambda: restart_gateway(w)]
+    steps += more_steps
     with extra_volume(w, w.new_name("cold"), 32 * MIB, queues=1, slowness=5) as guest:
         fill(w, guest)
         with slowed(w, servers, w.random.choice([10_000, 40_000])):
@@ -804,3 +806,35 @@ def rotten_tail(w):
         cluster.run("scrub", "--wait")
         w.host.regain_power()
         require(list(places) == [survivor], f"the unsaved write is on {list(places)}")
+
+
+@story_alone(light_load=True, rebuild_grace="2s")
+def storm_over_rot(w):
+    """Many blocks have rotted unseen on all copies but one. No storm may cost them that one, nor may a merge."""
+    cluster, size = w.cluster, 24 * MIB
+    cluster.must("balancer", "pause")
+    with extra_volume(w, "rotten", size) as guest:
+        fill(w, guest)
+        cluster.must("snapshot", "create", "rotten@beneath")
+        places = {contents(write.id, write.offset, BLOCK): [] for write in fill(w, guest)}
+        time.sleep(3)
+        with frozen(w, *cluster.named("manager")), frozen(w, *cluster.named("server")):
+            for drive in (drive for server in cluster.named("server") for drive in cluster.drives(server)):
+                with open(drive, "rb") as file:
+                    for offset in find_blocks(drive, places.__contains__):
+                        places[os.pread(file.fileno(), BLOCK, offset)].append((drive, offset))
+            thrice = [found for found in places.values() if len(found) == 3]  # Others may include an erased block.
+            damage(w, [place for found in thrice for place in shuffled(w, found)[1:]])
+        w.reached["blocks with one good copy"] += len(thrice)
+        cluster.must("balancer", "resume")
+        merging = []
+
+        def merge():
+            merging.append(w.spawn(cluster.run, "snapshot", "delete", "rotten@beneath"))
+
+        storm(w, cuts_hosts=False, more_steps=[merge, merge])  # A guest that booted would find the rot.
+        for command in merging:
+            w.wait_for(command, "a snapshot's delete")
+        cluster.wait_healthy()
+        time.sleep(5)
+        cluster.run("scrub", "--wait")

@@ -30,6 +30,8 @@ use crate::mirror::{
 
 /// More than can have been committed to etcd without any drive noting them.
 const CONFIGS_SKIPPED: u32 = 1 << 10;
+/// More than a group can be ahead of every copy, of any group, that was found.
+const CONFIGS_SKIPPED_IN_DOUBT: u32 = 1 << 16;
 const IDS_SKIPPED: u32 = 1 << 16;
 /// Stand for the members of a group of which nothing was found, so that it stalls.
 const UNKNOWN_DRIVES: [DriveId; 2] = [DriveId(0), DriveId(1)];
@@ -79,6 +81,7 @@ impl Recovered {
         it.take_electorate();
         it.drop_stray_notices();
         it.note_unsurveyed_drives();
+        it.note_unused_configs();
         it.take_revocations(view, survey);
         it.take_counters(view);
         it.note_forks();
@@ -292,20 +295,32 @@ impl Recovered {
 
     fn note_doubtful_volumes(&mut self) {
         let before = self.highest_revision.saturating_add(REBUILD_MARGIN);
+        let is_settled = self.still_unsurveyed().is_empty();
         let mut records = std::mem::take(&mut self.records);
         for record in records.values_mut() {
             let Record::Volume(volume) = record else { continue };
             match self.may_lack_a_change(&volume.spec.groups) {
                 true => returns::doubt(volume, self.entries[&volume.spec.id][0].version, before),
-                false => volume.doubts.clear(),
+                false if is_settled => volume.doubts.clear(),
+                false => {}
             }
         }
         self.records = records;
     }
 
+    /// Those that an earlier rebuild went on without, and this one too. Groups that have gone on from
+    /// old copies since then are certain now, but those drives have what was missed all the same.
+    fn still_unsurveyed(&self) -> BTreeSet<DriveId> {
+        match self.records.get(&Key::Notices) {
+            Some(Record::Notices(it)) => &(&it.unsurveyed - &it.removed) - &self.heard,
+            _ => BTreeSet::new(),
+        }
+    }
+
     fn may_lack_entries(&self) -> bool {
         let has_had_loss = |group: &FoundGroup| group.route.record.history_from > 1;
         !self.damaged.is_empty()
+            || !self.still_unsurveyed().is_empty()
             || self.found.holes().next().is_some()
             || !self.found.are_all_certain()
             || self.found.groups.values().any(has_had_loss)
@@ -391,7 +406,7 @@ impl Recovered {
         let found = std::mem::take(&mut self.found);
         for (&id, group) in &found.groups {
             let mut record = group.route.record.clone();
-            // A doubtful group keeps its config, so that a later one is noticed if it turns up.
+            // A doubtful group keeps its config until it goes on, so that a later one wins if it turns up.
             if group.is_certain {
                 record.config = group.highest_config.saturating_add(CONFIGS_SKIPPED);
             } else {
@@ -463,6 +478,7 @@ impl Recovered {
                 &self.silent_drives() | &self.needed_drives().iter().map(|it| it.drive).collect()
             }
         };
+        let unsurveyed = &unsurveyed | &self.still_unsurveyed();
         let mut notices = match self.records.remove(&Key::Notices) {
             Some(Record::Notices(notices)) => notices,
             _ if unsurveyed.is_empty() => return,
@@ -470,6 +486,19 @@ impl Recovered {
         };
         (notices.unsurveyed, notices.last_rebuilt_volume) = (unsurveyed, self.last_skipped_id());
         self.put(Record::Notices(notices));
+    }
+
+    /// A running gateway may remember a config that was missed, and would ignore every lower one.
+    fn note_unused_configs(&mut self) {
+        if self.doubtful.is_empty() {
+            return;
+        }
+        let highest = self.found.groups.values().map(|it| it.highest_config).max().unwrap_or(0);
+        let record =
+            self.records.entry(Key::Notices).or_insert_with(|| Record::Notices(Notices::default()));
+        let Record::Notices(notices) = record else { unreachable!("each key has its own record") };
+        notices.first_unused_config =
+            highest.max(notices.first_unused_config).saturating_add(CONFIGS_SKIPPED_IN_DOUBT);
     }
 
     fn last_skipped_id(&self) -> VolumeId {

@@ -1,6 +1,6 @@
 //! Draining, removing and servicing drives, servers and racks.
 //!
-//! Invariant: a drain of working drives is refused unless what stays can hold three copies of
+//! Invariant: a drain or removal of working drives is refused unless what stays can hold three copies of
 //! everything, nothing is removed while a group relies on it, and only one rack at a time has anything
 //! in maintenance. A call that ends a drain or a maintenance leaves none on any drive of its place.
 
@@ -51,6 +51,10 @@ pub fn remove(view: View, place: &Place) -> Outcome {
     if copies > 0 {
         let why = format!("{place} still holds {copies} copies; drain it first");
         return Err(ErrorKind::Conflict.because(why));
+    }
+    // Somebody may have ended its drain, and begun another that counts on it.
+    if map.drives_in(&scope).any(|drive| !map.is_leaving(drive)) {
+        check_room_elsewhere(view, &scope)?;
     }
     Ok(change(map, &scope, |notices| {
         notices.removed.extend(map.drives_in(&scope));

@@ -219,6 +219,22 @@ fn undraining_a_rack_does_not_bring_back_its_removed_server() {
 }
 
 #[test]
+fn an_empty_server_that_another_drain_counts_on_is_not_removed() {
+    let mut world = World::healthy(3, 6, 1);
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run_until_balanced(300);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    // One operator is about to remove it. Another would rather retire the other server of its rack.
+    world.call(0, Request::Undrain { place: server("server0") }).unwrap();
+    world.call(0, Request::Drain { place: server("server3") }).unwrap();
+    let refusal = world.call(0, Request::Remove { place: server("server0") }).unwrap_err();
+    assert!(refusal.message.contains("only 2 racks"), "{refusal}");
+    world.call(0, Request::PauseBalancer { paused: false }).unwrap();
+    world.run_until_balanced(300);
+    world.call(0, Request::Remove { place: server("server3") }).unwrap();
+}
+
+#[test]
 fn a_drain_that_cannot_finish_is_refused() {
     let mut world = World::healthy(3, 3, 2);
     let mut refusal = |place| world.call(0, Request::Drain { place }).unwrap_err().message;

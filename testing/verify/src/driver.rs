@@ -40,6 +40,7 @@ pub(crate) enum Order {
 pub(crate) struct FlushGauge {
     pub in_flight: AtomicUsize,
     pub succeeded: AtomicU64,
+    pub within_reach: AtomicUsize,
 }
 
 struct Flight {
@@ -123,8 +124,19 @@ impl Driver {
             }
             self.dial();
             self.issue();
+            self.gauge.within_reach.store(self.flushes_within_reach(), Ordering::Relaxed);
             self.exchange()?;
         }
+    }
+
+    /// A queue that is full of other requests has no room for flushes, and a clean disk needs none.
+    fn flushes_within_reach(&self) -> usize {
+        let (flushes, depth) = (self.gauge.in_flight.load(Ordering::Relaxed), self.workload.depth);
+        if self.activity != Activity::Commits || self.dirty_before.is_none() || self.reading_back {
+            return flushes;
+        }
+        let others = self.in_flight() - flushes + self.backlog.len();
+        flushes.max(depth.saturating_sub(others.max(depth / 16)))
     }
 
     fn obey(&mut self, order: Order) {

@@ -100,6 +100,11 @@ impl Guest {
         (self.gauge.in_flight.load(Ordering::Relaxed), self.gauge.succeeded.load(Ordering::Relaxed))
     }
 
+    /// At least this many flushes will be in flight if nothing more is answered.
+    pub fn flushes_within_reach(&self) -> usize {
+        self.gauge.within_reach.load(Ordering::Relaxed)
+    }
+
     fn spawn(uri: &Uri, workload: &Workload, client: Client, recorder: Recorder) -> Self {
         let connections = if client.info().can_multi_conn { workload.connections } else { 1 };
         let workload = Workload { connections, ..workload.clone() };

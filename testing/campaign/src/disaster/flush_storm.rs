@@ -55,7 +55,9 @@ fn strike(stage: &mut Stage) -> Result<()> {
             break in_flight;
         }
         // While there are too few, the drives complete nothing. However slow the guests are, they get there.
-        if are_held != (in_flight < FLUSHES_IN_FLIGHT) {
+        // But guests whose queues are still full of reads and writes must first have those answered.
+        let within_reach = stage.load.guests.iter().map(|guest| guest.flushes_within_reach()).sum();
+        if are_held != (in_flight < FLUSHES_IN_FLIGHT && FLUSHES_IN_FLIGHT <= within_reach) {
             are_held = !are_held;
             set_all(Faults { hung: are_held, ..Faults::slow(DRIVE_DELAY) })?;
         }

@@ -9,5 +9,4 @@ OPEN_BUGS = {
     "let-go-before-the-rot-is-seen": "a returning drive erases the last good copy of a block whose rot nobody has seen (D8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "flatten-called-off": "a flattening that is called off keeps its room (S8)",
-    "unsaved-detach": "a forced detach does not say that a rebuild of the map may undo it (C1, Q17)",
 }

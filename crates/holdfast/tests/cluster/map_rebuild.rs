@@ -308,3 +308,23 @@ fn a_running_guest_goes_on_after_the_loss_of_etcd_and_of_the_only_current_copies
     expect_at(&mut disk, 0, &data)?;
     cluster.finish()
 }
+
+#[test]
+fn a_command_that_a_rebuild_could_undo_says_so() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    cluster.volume("db", "--size 4M")?;
+    let warns = |cluster: &Cluster, command| -> Result<bool> {
+        let finished = shell::attempt(&mut cluster.command(command))?;
+        ensure!(finished.code == Some(0), "{command}: {}", finished.stderr);
+        Ok(finished.stderr.contains("to be saved"))
+    };
+    // On a busy machine even groups that serve may take too long, so the command is repeated.
+    eventually("a saved pause", || Ok((!warns(&cluster, "balancer pause")?).then_some(())))?;
+    cluster.kill(&["server1", "server2"])?;
+    for command in ["volume detach db --force", "balancer resume", "scrub"] {
+        ensure!(warns(&cluster, command)?, "{command} gave no warning");
+    }
+    start_all_but(&mut cluster, &[])?;
+    cluster.wait_healthy()?;
+    cluster.finish()
+}

@@ -259,6 +259,8 @@ pub enum Response {
     Place(Place),
     Affected(Affected),
     Done {},
+    /// The daemon wraps an answer in this if [the change is unsaved](crate::Manager::is_unsaved).
+    Unsaved(Box<Self>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -11,3 +11,5 @@ pub(crate) use credentials::warn_of_expiry;
 
 /// Holds the revision of the map that a caller saw before its first try of a change.
 pub(crate) const SEEN_HEADER: &str = "holdfast-seen";
+/// On the answer to a change that has taken effect, but that the drives have yet to save.
+pub(crate) const UNSAVED_HEADER: &str = "holdfast-unsaved";

@@ -34,7 +34,7 @@ use ureq::unversioned::transport::{Connector, TcpConnector};
 use self::connector::TlsConnector;
 pub use self::workflows::Deletion;
 use crate::api::bodies::{Detach, Invite, Resize};
-use crate::api::{SEEN_HEADER, warn_of_expiry};
+use crate::api::{SEEN_HEADER, UNSAVED_HEADER, warn_of_expiry};
 use crate::{ClusterFile, Encryption, entropy, tls};
 
 /// How long to go on trying while no manager can help.
@@ -46,6 +46,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// Threads may share a client, and each then keeps a connection.
 const MOST_IDLE: usize = 256;
 const LARGEST_RESPONSE_BYTES: u64 = 256 << 20;
+const UNSAVED: &str = "The change has been made, but too few groups are serving for it to be saved on \
+    the drives yet. If the map is rebuilt before they serve, order it again.";
 
 #[derive(Clone)]
 pub struct Client {
@@ -390,6 +392,9 @@ impl Client {
                 .body(call.body.as_slice())?;
             let request = self.agent.configure_request(request).timeout_global(Some(timeout));
             let mut response = self.agent.run(request.build())?;
+            if response.headers().contains_key(UNSAVED_HEADER) {
+                tracing::warn!("{UNSAVED}");
+            }
             let body =
                 response.body_mut().with_config().limit(LARGEST_RESPONSE_BYTES).read_to_vec()?;
             Ok(if response.status().is_success() {

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 
 use super::inbox::{Input, Sender};
-use crate::api::SEEN_HEADER;
+use crate::api::{SEEN_HEADER, UNSAVED_HEADER};
 
 pub(super) const LARGEST_BYTES: usize = 16 << 10;
 
@@ -44,7 +44,10 @@ pub(super) async fn ask(core: Core, request: Call) -> Result<api::Response, api:
 }
 
 pub(super) async fn call(core: Core, request: Call) -> Response {
-    respond(ask(core, request).await)
+    match ask(core, request).await {
+        Ok(api::Response::Unsaved(it)) => ([(UNSAVED_HEADER, "true")], Json(it)).into_response(),
+        outcome => respond(outcome),
+    }
 }
 
 pub(super) fn respond(outcome: Result<impl Serialize, api::Error>) -> Response {

@@ -7,6 +7,6 @@ only other server of the rack. The removal succeeded, and the second drain never
 
 **The fix.** The removal of a drive that is not being drained must pass the same check. `holdfast remove` drains first, so it behaves as before.
 
-**The test** is `an_empty_server_that_another_drain_counts_on_is_not_removed`, with the planted bug `needed-drive-is-removed`.
+**The test** is `an_empty_server_that_its_rack_needs_is_not_removed`, with the planted bug `needed-drive-is-removed`.
 
 **The cost.** None.

@@ -219,19 +219,21 @@ fn undraining_a_rack_does_not_bring_back_its_removed_server() {
 }
 
 #[test]
-fn an_empty_server_that_another_drain_counts_on_is_not_removed() {
+fn an_empty_server_that_its_rack_needs_is_not_removed() {
     let mut world = World::healthy(3, 6, 1);
     world.call(0, Request::Drain { place: server("server0") }).unwrap();
     world.run_until_balanced(300);
+    // One operator is about to remove it, when another ends its drain.
     world.call(0, Request::PauseBalancer { paused: true }).unwrap();
-    // One operator is about to remove it. Another would rather retire the other server of its rack.
     world.call(0, Request::Undrain { place: server("server0") }).unwrap();
-    world.call(0, Request::Drain { place: server("server3") }).unwrap();
-    let refusal = world.call(0, Request::Remove { place: server("server0") }).unwrap_err();
+    let remove = Request::Remove { place: server("server0") };
+    world.servers[3].up = false;
+    world.run(10);
+    let refusal = world.call(0, remove.clone()).unwrap_err();
     assert!(refusal.message.contains("only 2 racks"), "{refusal}");
-    world.call(0, Request::PauseBalancer { paused: false }).unwrap();
-    world.run_until_balanced(300);
-    world.call(0, Request::Remove { place: server("server3") }).unwrap();
+    world.servers[3].up = true;
+    world.run(10);
+    world.call(0, remove).unwrap();
 }
 
 #[test]

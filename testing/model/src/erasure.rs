@@ -32,6 +32,8 @@ pub enum Rule {
     AskBeforeErasing,
     /// A drive that was dark when it passed that gate must pass it again.
     AskAgainOnReturn,
+    /// One counted copy has just been read, so they cannot all have lost the block without knowing.
+    VerifyBeforeErasing,
 }
 
 #[derive(Clone, Debug)]
@@ -99,7 +101,7 @@ pub struct State {
     has_witness: bool,
     /// The drives that may erase themselves when they return, whatever has happened since.
     released: Set,
-    /// A drive has been erased that had a block which all the counted copies knew that they lacked.
+    /// A drive has been erased that had a block which all the counted copies lacked.
     has_wasted_a_block: bool,
     saved: u8,
     rots: u8,
@@ -178,12 +180,14 @@ impl Erasure {
                 if !released.has(drive) {
                     require(counted.len() >= 3 || !self.obeys(Rule::EraseOnlyBesideThreeCopies))?;
                     require(!counted.iter().any(needs) || !self.obeys(Rule::AskBeforeErasing))?;
+                    let is_read = |it: usize| drives[it].knows || !drives[it].is_lost;
+                    require(counted.iter().any(is_read) || !self.obeys(Rule::VerifyBeforeErasing))?;
                 }
                 let is_late = step == Step::LetGo { drive };
                 released.put(drive, is_late && !self.obeys(Rule::AskAgainOnReturn));
                 if !is_late {
                     let lacks =
-                        |it: usize| drives[it].knows && drives[drive].proves(drives[it].version);
+                        |it: usize| drives[it].is_lost && drives[drive].proves(drives[it].version);
                     state.has_wasted_a_block |= counted.iter().all(lacks);
                     drives[drive] = Drive::default();
                 }

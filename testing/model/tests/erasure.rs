@@ -34,6 +34,13 @@ fn fails_if_a_good_block_is_given_up() {
 }
 
 #[test]
+fn fails_if_a_drive_is_erased_while_no_copy_has_been_read() {
+    let check = |without| Erasure { writes: 0, rots: 3, without }.check(2).violation.map(|it| it.0);
+    assert_eq!(check(None), None);
+    assert_eq!(check(Some(Rule::VerifyBeforeErasing)), Some("only damage destroys a saved block"));
+}
+
+#[test]
 fn fails_if_a_drive_that_was_dark_relies_on_an_old_decision() {
     let broken = violation_without(Some(Rule::AskAgainOnReturn));
     assert_eq!(broken, Some("only damage destroys a saved block"));

@@ -73,7 +73,7 @@ pub struct GroupRecord {
     /// have returned with saved writes which the group lacks.
     pub overruled: Vec<Overruled>,
     /// The last few drives that were away when they were taken off the record, and may still have their
-    /// copies. Only advice to an operator depends on this.
+    /// copies. A move back to one of those may read nothing.
     pub let_go: Vec<DriveId>,
 }
 

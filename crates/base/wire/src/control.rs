@@ -140,6 +140,9 @@ pub struct Orders {
     /// Each lets a drive erase its copy of a group, if the route that leaves it out has this config.
     /// Repeated while the copy is reported as [`CopyState::LetGo`], and the group can spare it.
     pub releases: Vec<(DriveId, GroupId, u32)>,
+    /// Each has a drive read all of its copy of a group, so that another copy can be erased. Repeated
+    /// until [`CopyReport::is_verified`].
+    pub verifications: Vec<(DriveId, GroupId)>,
     /// Deleted volumes, for the groups that the shard leads or has no room to catch up with.
     pub purges: Vec<(GroupId, Purge)>,
     /// For the groups that it leads. Repeated until `LayerTaskDone`.
@@ -305,6 +308,8 @@ pub struct CopyReport {
     pub awaits_repair: bool,
     /// It lacks some block, whether or not every drive has been asked for it.
     pub is_damaged: bool,
+    /// It has just been read in full, so the fields above tell of all its damage.
+    pub is_verified: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

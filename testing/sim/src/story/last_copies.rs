@@ -278,6 +278,39 @@ mod tests {
         Ok(())
     }
 
+    /// No guest reads the blocks until the drive has been back for a while. A second block is then lost
+    /// if the drive is let go again as soon as it has been asked for the first.
+    fn rot_is_not_seen_before_a_drive_returns(
+        world: &mut World<'_>,
+        [_, _, c]: Cast,
+    ) -> Result<(), Failure> {
+        world.shorten_grace()?;
+        world.quiesce()?;
+        let drive = world.drive_in(c).expect("its server runs");
+        world.cut_power(c);
+        world.insist("a dark drive is not let go", |world| {
+            Ok((!world.first_group().lists(drive)).then_some(()))
+        })?;
+        world.run_for(millis(2000))?;
+        for slot in world.copies() {
+            world.rot_volumes(slot, |it| it != VolumeId::CATALOG);
+        }
+        world.nemesis.remains = Some(Remains::of(world));
+        world.restore_power(c);
+        world.run_for(millis(15_000))
+    }
+
+    #[test]
+    fn a_drive_that_was_let_go_brings_back_blocks_whose_rot_nobody_has_seen() {
+        for seed in 0..5 {
+            let mut world = World::new(Scenario::draw(seed, Some(Profile::LastCopies)), None);
+            world.boot().unwrap();
+            world.write_everything();
+            world.hatch(("rot-is-not-seen", rot_is_not_seen_before_a_drive_returns)).unwrap();
+            assert_eq!(world.excuses.lost_blocks(), 0, "seed {seed}");
+        }
+    }
+
     #[test]
     #[should_panic(expected = "a block was lost without cause")]
     fn known_bug_a_survivors_rotten_tail_destroys_the_saved_blocks_beneath() {

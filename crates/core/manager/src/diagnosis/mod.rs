@@ -29,7 +29,7 @@ use crate::api::{GatewayStatus, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
 use crate::decide::quorum::Quorum;
-use crate::decide::{affected, lookup, visits, volumes};
+use crate::decide::{affected, erasure, lookup, visits, volumes};
 use crate::fleet::View;
 use crate::mirror::Refusal;
 use crate::{COPIES, Config};
@@ -107,9 +107,16 @@ fn examine_balance(view: View, need: &Need, status: &mut Status) {
              reach their usual primary: {stand_ins}. Check the hypervisors' networks."
         ));
     }
+    let surplus = erasure::about_to_be_released(view);
+    if surplus > 0 {
+        status.notes.push(format!(
+            "Old copies that will be erased once another copy has been read in full: {surplus}."
+        ));
+    }
     let is_led_as_planned =
         |group: &GroupRecord| group.primary == group.members[0].drive || view.has_stand_in(group);
     status.balanced = status.healthy
+        && surplus == 0
         && matches!(need, Need::Nothing)
         && status.drains.iter().all(|drain| drain.copies_left == 0)
         && view.map.groups.values().all(is_led_as_planned);

@@ -82,6 +82,9 @@ impl Manager {
                 self.begin(now, Job::Doubt(Evidence::Config(copy.group, known)));
                 continue;
             }
+            if !summary.is_regular || erasure::as_let_go(copy).is_some() {
+                self.order_verification(now, drive, copy);
+            }
             if let Some(let_go) = erasure::as_let_go(copy) {
                 let group = self.map.groups.get(&copy.group);
                 match group.filter(|it| erasure::may_release(self.view(now), it, drive, let_go)) {
@@ -108,6 +111,16 @@ impl Manager {
             if stalled || is_noted || !summary.is_regular {
                 self.upkeep.review(copy.group);
             }
+        }
+    }
+
+    fn order_verification(&mut self, now: Time, drive: DriveId, copy: &CopyReport) {
+        if let Some(group) = self.map.groups.get(&copy.group)
+            && erasure::awaits_verification(self.view(now), group, drive, copy)
+            && let Some(primary) = self.map.drives.get(&group.primary)
+        {
+            let pending = self.orders.entry(primary.shard).or_default();
+            pending.verifications.insert((group.primary, group.id));
         }
     }
 

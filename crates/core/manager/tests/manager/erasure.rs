@@ -204,6 +204,59 @@ fn a_drive_that_was_let_go_while_dark_is_released_only_once_three_copies_serve()
 }
 
 #[test]
+fn a_copy_that_was_let_go_is_released_only_once_another_has_been_read_in_full() {
+    let (mut world, _, group) = let_go_while_dark();
+    (world.servers[0].up, world.script.slow_verification) = (true, true);
+    world.run(20);
+    assert!(world.servers[0].bays[0].kept.contains(&group));
+    let status = world.status(0);
+    assert!(status.healthy && status.notes.iter().any(|it| it.contains("read in full: 1.")));
+    world.script.slow_verification = false;
+    world.run(3);
+    assert!(world.servers[0].bays[0].kept.is_empty());
+}
+
+/// Where one block has been lost on three drives, others may have been too.
+#[test]
+fn an_old_copy_that_has_been_asked_for_a_block_stays_until_another_has_been_read_in_full() {
+    let (mut world, _) = missing_a_block();
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let members = |world: &World| Vec::from_iter(world.groups().iter().map(|it| it.members.len()));
+    let before = members(&world);
+    (world.servers[0].up, world.script.slow_verification) = (true, true);
+    world.run(5);
+    world.script.needs.clear();
+    world.run(20);
+    assert_eq!(members(&world), before);
+    world.script.slow_verification = false;
+    world.run_until_healthy(10);
+}
+
+#[test]
+fn a_move_needs_no_other_reading_unless_it_goes_back_to_an_old_copy() {
+    let mut world = World::healthy(4, 8, 1);
+    world.script.slow_verification = true;
+    let (drive, load) = (world.servers[0].bays[0].drive, World::load);
+    let place = Place { kind: PlaceKind::Server, name: "server0".to_owned() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(60);
+    assert_eq!(load(&world, drive), 0);
+
+    let (mut world, drive, _) = let_go_while_dark();
+    (world.servers[0].up, world.script.slow_verification) = (true, true);
+    world.call(0, Request::PauseBalancer { paused: false }).unwrap();
+    world.run(60);
+    let moves_back = |world: &World| {
+        let groups = world.groups().into_iter().filter(|it| it.let_go.contains(&drive));
+        groups.filter(|it| it.counts(drive) && it.counted().count() == 4).count()
+    };
+    assert!(moves_back(&world) > 0);
+    world.script.slow_verification = false;
+    world.run(60);
+    assert_eq!(moves_back(&world), 0);
+}
+
+#[test]
 fn a_drive_that_was_let_go_while_dark_is_taken_back_until_it_has_been_asked_for_a_lost_block() {
     let (mut world, drive, group) = let_go_while_dark();
     let volume = world.volume(0, create("db", 1 << 30, 1)).id;

@@ -39,6 +39,8 @@ pub struct Bay {
     pub awaits_repair: bool,
     /// Groups whose copies it keeps if they no longer list it, until a manager releases them.
     pub kept: BTreeSet<GroupId>,
+    /// In which config it was last told to read all of a copy.
+    pub verifications: BTreeMap<GroupId, u32>,
     pub full: bool,
     pub headroom: Headroom,
     pub blocks: u64,
@@ -51,6 +53,8 @@ pub struct Script {
     pub hiding_trims: BTreeMap<holdfast_block::VolumeId, u64>,
     /// New members never finish catching up.
     pub slow_catch_up: bool,
+    /// No copy is ever read to its end.
+    pub slow_verification: bool,
     /// Primaries find no witness, and so keep a copy that is on probation.
     pub standbys_are_unfit: bool,
     /// A lone survivor makes an uncounted member its witness.
@@ -98,6 +102,7 @@ impl Bay {
             disagreements: Vec::new(),
             awaits_repair: false,
             kept: BTreeSet::new(),
+            verifications: BTreeMap::new(),
             full: false,
             headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
@@ -178,6 +183,10 @@ impl Server {
                     let is_released =
                         |id| orders.releases.iter().any(|it| (it.0, it.1) == (bay.drive, id));
                     bay.kept.retain(|&id| !is_released(id));
+                    for &(_, id) in orders.verifications.iter().filter(|it| it.0 == bay.drive) {
+                        bay.verifications
+                            .extend(self.routes.get(&id).map(|it| (id, it.record.config)));
+                    }
                     bay.losses.retain(|it| !orders.replaced_blocks.contains(&(it.group, it.block)));
                 }
                 let notes = |it: &&Bay| orders.must_note.contains(&it.drive) && it.notes_versions;
@@ -268,6 +277,7 @@ impl Server {
                 needs: Vec::new(),
                 awaits_repair: false,
                 is_damaged: false,
+                is_verified: false,
             };
             Vec::from_iter(bay.kept.iter().filter(|&&id| !is_listed(id)).map(report))
         };
@@ -292,6 +302,8 @@ impl Server {
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
                     is_damaged: bay.losses.iter().any(|it| it.group == route.record.id),
+                    is_verified: !script.slow_verification
+                        && bay.verifications.get(&route.record.id) == Some(&route.record.config),
                     state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
                         true if script.overruled_have_more => CopyState::LeftAlone,
                         _ => state(&route.record, bay.drive, working, script),

@@ -1,13 +1,16 @@
 //! Reading everything on a drive now and then, so that damage is repaired while other copies are
-//! still good. Each object's versions are also compared with another copy's.
+//! still good. Each object's versions are also compared with another copy's. A manager can have one copy
+//! read out of turn, which is a verification.
 //!
 //! Invariant: one small read is under way at a time. A round that an operator asked for is
-//! reported finished only when all of it has been read since, and the repairs are over or stuck.
+//! reported finished only when all of it has been read since, and the repairs are over or stuck. The same
+//! goes for a verification, which then counts only for a short while.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{Block, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version};
+use holdfast_map::GroupRecord;
 use holdfast_store::Entry;
 
 use super::copies::Copies;
@@ -19,6 +22,8 @@ const STEP_BLOCKS: u16 = 64;
 /// A step through trimmed blocks needs no I/O, so without a pause now and then a drive full of them
 /// would keep its thread from everything else.
 const EMPTY_STEPS_AT_ONCE: u32 = 128;
+/// Time enough for a manager to act on a verification, even through a failover of etcd.
+const VERIFIED_FOR: Duration = Duration::from_secs(30);
 
 pub struct Scrub {
     pub finished_round: u64,
@@ -26,6 +31,12 @@ pub struct Scrub {
     round: u64,
     asked_round: u64,
     place: Place,
+    /// Where the pass goes on after the verification that is now at `place`.
+    put_aside: Option<Place>,
+    /// The first may be under way.
+    to_verify: VecDeque<GroupId>,
+    /// In which config, and when.
+    verified: BTreeMap<GroupId, (u32, Time)>,
     is_reading: bool,
     /// Since the last pause.
     empty_steps: u32,
@@ -54,6 +65,9 @@ impl Scrub {
             round,
             asked_round: round,
             place,
+            put_aside: None,
+            to_verify: VecDeque::new(),
+            verified: BTreeMap::new(),
             is_reading: false,
             empty_steps: 0,
             next_at,
@@ -61,7 +75,20 @@ impl Scrub {
     }
 
     pub fn is_hurried(&self) -> bool {
-        self.asked_round > self.finished_round
+        self.asked_round > self.finished_round || !self.to_verify.is_empty()
+    }
+
+    pub fn verify(&mut self, now: Time, copies: &Copies, group: GroupId) {
+        let is_due = copies.route(group).is_some_and(|it| !self.has_verified(now, &it.record));
+        if is_due && !self.to_verify.contains(&group) {
+            self.to_verify.push_back(group);
+        }
+    }
+
+    pub fn has_verified(&self, now: Time, record: &GroupRecord) -> bool {
+        let is_fresh =
+            |&(config, at): &(u32, Time)| config == record.config && now - at < VERIFIED_FOR;
+        self.verified.get(&record.id).is_some_and(is_fresh)
     }
 
     pub fn handle_round(&mut self, round: u64) {
@@ -108,9 +135,15 @@ impl Scrub {
     }
 
     pub fn advance(&mut self, shared: &mut Shared, copies: &mut Copies) {
-        if self.asked_round > self.round && !self.is_reading {
-            (self.round, self.place) = (self.asked_round, Place::default());
-            self.next_at = shared.now;
+        if !self.is_reading && self.put_aside.is_none() {
+            if let Some(&GroupId(group)) = self.to_verify.front() {
+                let place = Place { group, ..Place::default() };
+                self.put_aside = Some(std::mem::replace(&mut self.place, place));
+                self.next_at = shared.now;
+            } else if self.asked_round > self.round {
+                (self.round, self.place) = (self.asked_round, Place::default());
+                self.next_at = shared.now;
+            }
         }
         if self.is_reading || shared.now < self.next_at {
             return;
@@ -123,7 +156,13 @@ impl Scrub {
         if self.place.block == 0 && copies.iter().any(|(_, roles)| roles.is_comparing()) {
             return;
         }
-        if self.place.is_listed && self.place.objects.is_empty() {
+        let is_through = self.place.is_listed && self.place.objects.is_empty();
+        let is_gone = copies.route(GroupId(self.place.group)).is_none();
+        if let Some(place) = self.put_aside.take_if(|_| is_through || is_gone) {
+            self.place = place;
+            self.finish_verification(shared, copies);
+            return self.advance(shared, copies);
+        } else if is_through {
             self.place = Place { group: self.place.group + 1, ..Place::default() };
             self.save(copies);
         }
@@ -141,6 +180,8 @@ impl Scrub {
             Some(extent) => {
                 if extent.first == 0 {
                     copies.local.store.verify_index(group, extent.object);
+                }
+                if extent.first == 0 && self.put_aside.is_none() {
                     copies.with(shared, group, |roles, cx| roles.compare(cx, extent.object));
                 }
                 copies.local.read(group, extent.object, extent.blocks(), true, Purpose::Scrub)
@@ -148,6 +189,16 @@ impl Scrub {
             None => {
                 copies.local.list(group, self.place.listed_through, Version::ZERO, Purpose::Scrub)
             }
+        }
+    }
+
+    fn finish_verification(&mut self, shared: &mut Shared, copies: &Copies) {
+        let (now, group) = (shared.now, self.to_verify.pop_front().expect("it was under way"));
+        self.verified.retain(|_, &mut (_, at)| now - at < VERIFIED_FOR);
+        self.verified.extend(copies.route(group).map(|it| (group, (it.record.config, now))));
+        shared.post.has_news = true;
+        if !self.is_hurried() {
+            self.next_at = now + leisurely_pause(shared, copies);
         }
     }
 

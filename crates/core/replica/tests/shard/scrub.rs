@@ -102,3 +102,26 @@ fn a_scrub_of_trimmed_blocks_takes_many_turns() {
     let uncompared = shard.report().drives[0].counters.uncompared_objects;
     assert_eq!(uncompared, u64::from(OBJECTS), "its group does not serve, and it must say so");
 }
+
+#[test]
+fn a_verification_goes_ahead_of_a_scrub_and_counts_only_for_a_while() {
+    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
+    shard.add_drive("trimmed".into(), BLOCKS, Default::default());
+    for _ in 0..3 {
+        run(&mut shard, &mut drives, &mut now);
+        enrol(&mut shard, now);
+    }
+    let verifications = vec![(DriveId(1), GROUP)];
+    let orders = FromManager::Orders(Orders { scrub_round: 1, verifications, ..Orders::default() });
+    shard.handle_message(now, MANAGER, Message::FromManager(orders));
+    let mut after = |millis| {
+        now = now + std::time::Duration::from_millis(millis);
+        shard.advance(now);
+        let report = shard.report().drives.remove(0);
+        (report.copies[0].is_verified, report.scrubbed_round)
+    };
+    let turns = (1..10_000).find(|_| after(1) == (true, 0));
+    assert!(turns.expect("it finishes") >= OBJECTS / 50, "it cannot have read everything");
+    assert!((1..10_000).any(|_| after(1) == (true, 1)), "the scrub goes on");
+    assert_eq!(after(60_000), (false, 1));
+}

@@ -169,6 +169,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
 - [A drive that was let go while dark erased the last good copy of a block](bug-let-go-drive-erases-the-last-copy.md)
+- [A surplus copy was erased before anybody had seen that the others had rotted](bug-copy-is-erased-before-the-rot-is-seen.md)
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)

@@ -20,7 +20,7 @@ processes. The planted bugs are `dark-drive-erases-unreleased`, `release-ignores
 **The cost.** A returning drive keeps its old copies for one more report, or for as long as their groups are short of a copy. One that was never whole gives way if the drive is short of room.
 The wire protocol and the map's records changed.
 
-**Its limits.** The gate knows only of damage that some read or scrub has met, as for any other erasure. Status remembers six dark drives for each group.
+**Its limits.** The gate knew only of damage that some read or scrub had met, which has [its own fix](bug-copy-is-erased-before-the-rot-is-seen.md). Status remembers six dark drives for each group.
 
 **The review** wrote the simulator's plot `drive-that-was-let-go-returns`, and 26 of 100 seeds failed. All four findings are mended.
 
@@ -32,3 +32,7 @@ The wire protocol and the map's records changed.
 
 In a second review that plot passed 100 of 100 seeds. One of 400 others caught status advising to overwrite a block in the instant after its drive had been taken back, which is mended. The reviewer found the
 changed tests as strict as before.
+
+**A copy that was never erased.** After an accepted loss, 5 of 500 seeds of `disaster` ended with a let-go copy that managers would not release, and that status did not name. In four, the drive
+did not take the news that it was to leave the copy alone (`let-go-copy-is-not-left-alone`). In the fifth, 8100334, the copy had never taken a write, so it had nothing to be left alone for. Such a copy no longer
+counts as whole (`empty-copy-is-kept-for-ever`).

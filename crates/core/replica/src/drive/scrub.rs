@@ -22,8 +22,8 @@ const STEP_BLOCKS: u16 = 64;
 /// A step through trimmed blocks needs no I/O, so without a pause now and then a drive full of them
 /// would keep its thread from everything else.
 const EMPTY_STEPS_AT_ONCE: u32 = 128;
-/// Time enough for a manager to act on a verification, even through a failover of etcd.
-const VERIFIED_FOR: Duration = Duration::from_secs(30);
+/// Time enough for a manager to act on a verification. If none has, it is made again.
+const VERIFIED_FOR: Duration = Duration::from_secs(10);
 
 pub struct Scrub {
     pub finished_round: u64,

@@ -1,0 +1,21 @@
+# A surplus copy was erased before anybody had seen that the others had rotted
+
+**How it showed.** In the independent check's stories `let-go-before-the-rot-is-seen` and `let-go-at-once`. A drive is dark, and its copy is rebuilt elsewhere. A block then rots on all three
+copies. The drive returns with that block, and is told to erase it, because nobody has read the block yet, or because the copies' next reports have yet to say so.
+
+**The cause.** [The gate](bug-let-go-drive-erases-the-last-copy.md) took the absence of known damage for the absence of damage. The scrub takes two weeks.
+
+**The fix.** A manager first has the primary [verify](../docs/design/protocol.md#markers-and-erasure) its copy, which means reading all of it. One good copy is enough to show that the surplus one is not the last.
+If the primary lacks a block, it asks the other two, and then the old rules bring the surplus drive back in.
+
+**What would not do.** Verifying only for a drive that was let go. The first lost block gets that drive taken back, and as a member it would be erased as soon as it had supplied that block. So would an old copy that was kept for
+a block which a guest had found. Those are the very cases in which more blocks are likely to be gone. So the rule covers every whole copy on a running drive, but for the source of a move.
+
+**Tests.** The model of erasure fails without `VerifyBeforeErasing`. `a_drive_that_was_let_go_brings_back_blocks_whose_rot_nobody_has_seen` tells the story in the simulator. The planted bugs are
+`release-needs-no-reading`, `old-member-goes-with-no-reading`, `move-back-is-taken-for-a-reading`, `verification-reads-nothing` and `verification-counts-for-ever`.
+
+**The cost.** One more reading of a group, at the pace of `holdfast scrub`, whenever a drive returns after its copy was rebuilt, or a copy on a running drive is replaced other than by a move. The surplus copy takes
+its room for that long, and the cluster is not called balanced meanwhile. If it is still a member, the cluster is not called healthy either. A restart of the primary's server begins the reading again. The wire protocol changed.
+
+**Its limits.** A block can still rot on all three drives between its reading and the erasure. No design can close that gap, which is now as long as one reading or one move. A copy that was never whole
+gives way at once if its drive is short of room.

@@ -7,4 +7,6 @@ OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
     "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
+    "rotten-tail": "an unsaved write that has rotted on a survivor destroys the saved block beneath (B1, D8)",
+    "flatten-called-off": "a flattening that is called off keeps its room (S8)",
 }

@@ -129,6 +129,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
+- [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
@@ -153,6 +154,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [The gateway panicked when a flattening clone migrated](bug-gateway-panics-migrating-a-flattening-clone.md)
 - [A write that was given up left its half in a snapshot](bug-given-up-write-leaves-its-half.md)
 - [A group forgot that it had lost saved writes](bug-group-forgets-that-it-is-behind.md)
+- [A guest hung in a healthy cluster after a rebuild in doubt](bug-guest-hangs-after-a-rebuild-in-doubt.md)
 - [Half of the servers needed an operator after a power cut](bug-half-of-the-servers-need-an-operator.md)
 - [A hung drive kept its server from restarting](bug-hung-drive-keeps-its-server-from-restarting.md)
 - [A hypervisor's huge name made `status` panic](bug-hypervisor-gives-a-huge-name.md)
@@ -172,10 +174,13 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive that was let go while dark erased the last good copy of a block](bug-let-go-drive-erases-the-last-copy.md)
 - [A surplus copy was erased before anybody had seen that the others had rotted](bug-copy-is-erased-before-the-rot-is-seen.md)
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
+- [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
+- [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
+- [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
@@ -227,7 +232,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Status said to overwrite a block that a drive still held](bug-status-says-to-overwrite-before-asking.md)
 - [Strangers grew a gateway by a gigabyte](bug-strangers-swell-a-gateway.md)
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
-- [A survivor's rotten tail destroys the saved blocks beneath](bug-survivors-rotten-tail.md)
+- [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)
 - [Trimming a whole volume could leave its drives full for good](bug-trim-on-full-drives.md)

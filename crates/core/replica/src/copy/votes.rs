@@ -164,8 +164,9 @@ pub fn source(
     let Some(&(drive, own)) = line.next() else {
         return Ok(Source { drive: authority, has_fallback_source: false });
     };
-    // A copy that was dropped for being late still shows what the last epoch had saved.
-    let was_counted_last = |said: &ReplicaInfo| said.activated == voters[0].1.activated;
+    // A copy that was dropped for being late still shows what was saved. The authority has activated
+    // later epochs by now, but none of those has had a write.
+    let was_counted_last = |said: &ReplicaInfo| said.activated >= voters[0].1.head.epoch;
     let is_seconded = answers.iter().any(|&(other, said)| {
         let can_second = votes(record, other, said) || was_counted_last(said);
         other != drive && can_second && rank(said) <= rank(own) && could_be_whole(said)
@@ -344,6 +345,13 @@ mod tests {
         without_a.members[0].counted_since = None;
         assert_eq!(drive(&without_a, &[C]), Ok(B));
         assert_eq!(drive(&record.after_accepting_loss(&[A, B, C]).unwrap(), &[C, B]), Ok(A));
+    }
+
+    #[test]
+    fn a_dropped_copy_seconds_a_fallback_source_after_the_authority_has_activated_again() {
+        let damaged = ReplicaInfo { activated: Epoch { round: 2, ..EPOCH }, ..at(9) };
+        let answers = [(A, &at(5)), (B, &damaged), (C, &at(5))];
+        assert_eq!(source(&record(&[A, B]), &answers, B, &[B]).map(|it| it.drive), Ok(A));
     }
 
     /// The source activates at once, and a copy that objects to it never does.

@@ -8,4 +8,5 @@ OPEN_BUGS = {
     "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "flatten-called-off": "a flattening that is called off keeps its room (S8)",
+    "unsaved-detach": "a forced detach does not say that a rebuild of the map may undo it (C1, Q17)",
 }

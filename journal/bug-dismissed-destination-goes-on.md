@@ -18,4 +18,6 @@ a good reason to dismiss it.
 **Tests.** `visits::a_destination_that_has_been_dismissed…` catches `dismissed-destination-goes-on`, and `identity::a_destination_that_has_been_turned_down_stays_so` catches `refusal-is-forgotten`.
 `news_of_a_writer_voids_a_request…` now expects the later date after its dismissal.
 
+**Review.** A reviewer played the story with a forced detach and a forced attach, and the guest was refused. The first version missed a second destination on the same host, because the end of an invitation did not move the date on.
+
 **The cost.** A destination that was dismissed in the middle of its migration must be started again.

@@ -65,6 +65,7 @@ A reviewer attacked it with tests of the lane. A TCP destination could not be ro
 `a_guest_migrates_over_vhost_user_while_things_fail` once waited in vain for an idle volume to follow its guest. A process loses its command line before it closes its sockets, so a source that was ending
 could pass for one that the gateway cannot see, and was given ten minutes to reconnect. The logs of that run do not prove it, but killing a source and leaving it unreaped showed the same at once.
 A process whose start was seen now never counts as hidden because it has ended. `a_process_that_is_ending_is_not_taken_for_a_hidden_one` catches `ending-process-passes-for-hidden`.
+A reviewer saw that the first version also took a process for ended that had become hidden, as by changing its user.
 
 ## The cost
 

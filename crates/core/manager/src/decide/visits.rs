@@ -149,6 +149,7 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
             *handover = pending.filter(|it| it.to != gateway);
             // Another visitor's guest may be on its way, and keeps the record up to date meanwhile.
             if gone.is_present && !visitors.iter().any(|it| it.is_present) {
+                volume.visits.undated -= 1;
                 overtake_destinations(&mut volume.visits);
             }
         }

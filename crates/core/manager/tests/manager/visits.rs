@@ -87,8 +87,8 @@ fn a_destination_that_has_been_dismissed_is_out_of_date_and_a_later_one_is_not()
     for is_by_owner in [false, true] {
         let mut world = visited();
         let visits = |world: &mut World| grants(world, "a")[0].visits.clone();
-        let joined = visits(&mut world).date();
         make_now(&mut world, "b", Move::Present);
+        let joined = visits(&mut world).date();
         let (gateway, since) = (GatewayId::named("b"), visits(&mut world).visitors[0].since);
         match is_by_owner {
             true => make_now(&mut world, "a", Move::Dismiss { gateway, since }),

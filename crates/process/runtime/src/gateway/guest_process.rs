@@ -62,9 +62,8 @@ pub fn program(guest: GuestId) -> io::Result<Program> {
     // A process loses its command line before it closes its sockets. That does not make it a hidden
     // one, which might reconnect.
     let is_ending = || {
-        let is_denied = |it: io::Error| it.kind() == io::ErrorKind::PermissionDenied;
-        !started_at(guest).is_zero()
-            && !fs::read(format!("/proc/{}/cmdline", pid(guest))).is_err_and(is_denied)
+        let is_visible = fs::read(format!("/proc/{}/cmdline", pid(guest))).is_ok();
+        !started_at(guest).is_zero() && (is_visible || !may_be_running(guest))
     };
     Ok(match program_started_by(&command_line) {
         Program::Unseen if is_ending() => Program::Other,

@@ -48,7 +48,7 @@ hears of a writer that would overtake a destination, it looks at `/proc/PID/net/
 takes that writer's date.
 
 The kernel does not say whose the listener is, which is why we first rejected this. The gateway therefore believes it only if it belongs to the destination's user, and no other process has
-an `-incoming` that could have led to that port. In any doubt the destination is refused, as before. It would be misled if some other program of that user took the port over.
+an `-incoming` that could have led to that port. In any doubt the destination is refused, as before. A process that is seen to be in another network namespace casts no doubt: the independent check's `listening-destination` failed while other QEMUs ran beside it. The gateway would be misled if some other program of that user took the port over.
 
 Two destinations can wait for the same source, and the guest can pass through both. With one date, neither would overtake the other. So one that has waited takes the present date when it writes.
 

@@ -8,6 +8,7 @@
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use holdfast_gateway::GuestId;
 
@@ -69,11 +70,17 @@ fn has_rival(own: u64, port: u16, user: u32) -> Option<bool> {
             && pid != own
             && let Some(address) = incoming(&read_proc(pid, "cmdline").ok()?)
             && port_in(address).map_or(user_of(pid) == Some(user), |it| it == port)
+            && network_of(pid).zip(network_of(own)).is_none_or(|(its, ours)| its == ours)
         {
             return Some(true);
         }
     }
     Some(false)
+}
+
+/// Each network namespace has ports of its own. Only a privileged gateway is told.
+fn network_of(pid: u64) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{pid}/ns/net")).ok()
 }
 
 fn user_of(pid: u64) -> Option<u32> {
@@ -126,5 +133,14 @@ mod tests {
         assert_eq!(has_rival(rival.id().into(), port, u32::MAX), Some(false));
         assert_eq!(has_rival(own, port, u32::MAX), Some(true));
         rival.wait().unwrap();
+
+        if rustix::process::geteuid().is_root() {
+            let mut apart = Command::new("unshare");
+            apart.args(["--net", "sh"]).args(shell.get_args());
+            let mut apart = apart.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            std::io::Read::read_exact(apart.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+            assert_eq!(has_rival(own, port, u32::MAX), Some(false));
+            apart.wait().unwrap();
+        }
     }
 }

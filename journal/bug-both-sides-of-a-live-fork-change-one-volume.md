@@ -17,5 +17,4 @@ ever sends such an entry.
 **Tests.** `old_maps::the_sides_of_a_live_fork_cannot_both_change_one_volume`, the model's `fails_if_half_of_the_drives_may_change_a_volume`, and the
 planted bug `both-forks-change-a-volume`. The review found nothing here.
 
-**What is left.** If the network is split into exact halves as well, lone survivors go on in both: `known_bug_both_halves_of_a_split_cluster_go_on_if_each_has_an_etcd`.
-A half cannot tell that from the death of the other. So the only fix is the tie-break above, which gives up a promise in a common fault to guard against a rare double one.
+**What was left.** If the network was split as well, [a group could go on in both parts](bug-a-group-goes-on-in-both-parts-of-a-split.md).

@@ -30,3 +30,6 @@ And a cluster was called healthy while its running drives were no read quorum, s
 
 The exception had also hidden that `map confirm` after a power cut gave up the very drives that were waiting for it, so that nobody lost a vote:
 `electorate::an_operator_confirms_the_map_after_a_power_cut_in_which_most_drives_were_destroyed`.
+
+**The review** ran 2,250 random walks through halves, failures and returns, restores, restarts and rebuilds, and no confirmed map lacked a command. It found the changed tests as strict
+about safety as before. Those that now need an operator are weaker about availability, which is the cost above.

@@ -6,7 +6,6 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
     "witness-named-again": "a group whose standbys pause in turn is left with no witness, or forgets a delta (D8)",
-    "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
     "let-go-before-the-rot-is-seen": "a returning drive erases the last good copy of a block whose rot nobody has seen (D8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "old-receipt": "a gateway that was away for four epochs cannot prove a loss (D9)",

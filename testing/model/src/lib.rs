@@ -7,7 +7,8 @@
 //! answer are one step, taken at any later time or never, which covers delay, loss and silence.
 //! A message from a process that has since died needs no step of its own, because it could as well
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
-//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`] and [`quorums`] to models of their own.
+//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`quorums`] and [`splits`] to
+//! models of their own.
 
 pub mod catch_up;
 pub mod erasure;
@@ -16,6 +17,7 @@ pub mod proofs;
 mod properties;
 pub mod quorums;
 mod rules;
+pub mod splits;
 mod state;
 mod steps;
 pub mod witnesses;

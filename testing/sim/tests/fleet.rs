@@ -52,6 +52,14 @@ fn a_group_that_loses_both_counted_copies_in_a_staggered_cut_is_restored() {
     assert!(cut.groups_restored_from_a_witness > 0 && cut.groups_lost == 0, "{cut:?}");
 }
 
+#[test]
+fn a_return_from_a_cut_needs_no_operator_with_a_dark_rack_or_with_dead_servers() {
+    let fleet =
+        Fleet { racks: 15, servers: 105, drives: 1, gateways: 5, volumes: 100, ..small_fleet() };
+    let returns = fleet.simulate_partial_returns().unwrap();
+    assert!(returns.iter().all(|&(_, groups_waiting)| groups_waiting == 0), "{returns:?}");
+}
+
 /// With so few servers many groups have two copies that limp, and can leave out only one. So commits do
 /// not get all their speed back.
 #[test]

@@ -3,9 +3,10 @@
 //! Any two of the drives that writes wait for can serve a group. If only one of them is dropped, every
 //! such pair still has a drive that knows of the change. If two are dropped, they could come back with
 //! an old map and serve old data, and neither would know better. docs/old-maps.md has the whole argument.
+//! Under a fork, each of only two drives could also go on without the other.
 //!
 //! Invariant: between one config that served and the next, either writes have stopped waiting for at
-//! most one drive, or the record has been `unannounced`.
+//! most one drive and still wait for two others, or the record has been `unannounced`.
 
 use holdfast_block::DriveId;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,8 @@ impl GroupRecord {
         // Until the group has served, the drives that it kept may not have heard of the earlier drop.
         let earlier = previous.last_drop.filter(|it| Some(it.since) > served_in);
         dropped.extend(earlier.map(|it| it.drive).filter(|&it| it != drive && !self.awaits(it)));
-        self.unannounced |= dropped.len() > 1;
+        let kept = previous.awaited().filter(|&it| self.awaits(it)).count();
+        self.unannounced |= dropped.len() > 1 || kept < 2;
         self.last_drop = (!self.unannounced).then_some(Dropped { drive, since: self.config });
         self
     }

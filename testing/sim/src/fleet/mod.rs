@@ -9,6 +9,7 @@ mod etcd;
 mod guests;
 mod limps;
 mod network;
+mod returns;
 mod staggered;
 mod step;
 mod world;

@@ -121,7 +121,7 @@ impl Story<'_> {
     }
 
     /// Returns how long it took until each guest that has no part in `may_wait` had a flush answered.
-    fn until_served_again(
+    pub(super) fn until_served_again(
         &mut self,
         returned: Time,
         may_wait: &BTreeSet<GroupId>,

@@ -187,12 +187,12 @@ impl World {
                 };
                 Core::Lane(Box::new(Lane::new(now, config, Box::new(SimulatedHost::default()))))
             }
-            Endpoint::Manager(_) => Core::Manager(Box::new(Manager::new(
-                now,
-                self.managers_config.clone(),
-                PermitKey::new([7; 32]),
-                entropy,
-            ))),
+            Endpoint::Manager(_) => {
+                let (config, key) = (self.managers_config.clone(), PermitKey::new([7; 32]));
+                let mut manager = Manager::new(now, config, key, entropy);
+                manager.expect_testimonies((0..MANAGERS).filter(|&other| other != pid));
+                Core::Manager(Box::new(manager))
+            }
         });
         self.prod(pid);
     }

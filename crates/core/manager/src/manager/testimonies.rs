@@ -69,11 +69,26 @@ impl Manager {
     /// those can act on a fork without restarting, and then the drives must confirm that fork.
     pub(super) fn do_most_managers_follow(&self, revision: Revision, since: Time) -> bool {
         let Some(others) = &self.testimonies.0 else { return false };
-        let follows = |heard: &&Heard| {
-            let acted_on = heard.testimony.acted_on.filter(|_| heard.asked > since);
-            acted_on.is_some_and(|it| it.0 >= revision && self.is_in_map(it))
-        };
-        2 * (1 + others.values().flatten().filter(follows).count()) > 1 + others.len()
+        let followers = others.values().flatten().filter(|it| self.follows(it, revision, since));
+        2 * (1 + followers.count()) > 1 + others.len()
+    }
+
+    /// Whether all of them had, and remember all that they have acted on since `running_since`.
+    pub(super) fn do_all_managers_follow(
+        &self,
+        revision: Revision,
+        since: Time,
+        running_since: Time,
+    ) -> bool {
+        let vouches =
+            |it: &Heard| self.follows(it, revision, since) && it.known_since <= running_since;
+        let mut others = self.testimonies.0.iter().flat_map(BTreeMap::values);
+        self.testimonies.0.is_some() && others.all(|it| it.as_ref().is_some_and(vouches))
+    }
+
+    fn follows(&self, heard: &Heard, revision: Revision, since: Time) -> bool {
+        let acted_on = heard.testimony.acted_on.filter(|_| heard.asked > since);
+        acted_on.is_some_and(|it| it.0 >= revision && self.is_in_map(it))
     }
 
     fn is_in_map(&self, (revision, writer): (Revision, u64)) -> bool {

@@ -13,6 +13,8 @@ use crate::world::{GRACE_S, World, assert_says, create};
 pub fn with_survivors_that_go_on(racks: usize, servers: usize, drives: u64) -> World {
     let mut world = World::healthy(racks, servers, drives);
     (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    world.introduce_managers();
+    world.run(1);
     world
 }
 

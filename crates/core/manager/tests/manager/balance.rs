@@ -356,6 +356,7 @@ fn a_racks_maintenance_or_drain_cannot_seem_to_end_for_one_of_its_servers() {
 fn the_drain_that_status_advises_for_dark_racks_is_accepted() {
     for (racks, fullness) in [(4, 0.1), (6, 0.7)] {
         let mut world = World::healthy(racks, racks * 2, 1);
+        world.introduce_managers();
         world.fill(fullness);
         world.run_until_balanced(300);
         [0, 1, racks, racks + 1].into_iter().for_each(|server| world.servers[server].up = false);

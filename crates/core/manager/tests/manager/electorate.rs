@@ -38,6 +38,8 @@ fn four_servers_of_six_go_on_although_the_other_two_hold_most_copies() {
         world.run_until_healthy(10);
     }
     (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    world.introduce_managers();
+    world.run(1);
     set_up(&mut world, |server| server > 1);
     world.run(20);
     let alone = gone_on_alone(&world);
@@ -220,29 +222,6 @@ fn managers_that_disagree_about_an_empty_drive_do_not_fight_over_its_vote() {
     let before = world.etcd.revision();
     world.run(20);
     assert!(world.etcd.revision() - before < 10);
-}
-
-/// Each side has its own etcd and hears nothing of the other. They need not be halves.
-#[test]
-#[should_panic(expected = "a group has gone on under both maps")]
-fn known_bug_both_halves_of_a_split_cluster_go_on_if_each_has_an_etcd() {
-    let mut world = with_survivors_that_go_on(6, 6, 1);
-    world.introduce_managers();
-    world.managers[2].fork = Some(world.etcd.clone());
-    world.managers[2].deaf_to = (0..3).collect();
-    world.managers[..2].iter_mut().for_each(|node| node.deaf_to = (3..6).collect());
-    world.managers.iter_mut().for_each(|node| node.is_walled_off = true);
-    let before = world.groups();
-    for half in [0..3, 3..6] {
-        set_up(&mut world, |server| half.contains(&server));
-        world.run(20);
-    }
-    let sides = before.iter().zip(world.groups()).zip(world.managers[2].core.groups());
-    let mut sides = sides.filter(|((old, a), b)| [a, b].iter().all(|it| it.config > old.config));
-    let have_parted = sides.any(|((_, a), b)| {
-        !a.unannounced && !b.unannounced && a.awaited().all(|drive| !b.awaits(drive))
-    });
-    assert!(!have_parted, "a group has gone on under both maps");
 }
 
 /// Two drives of three fail. They could work again after all, and confirm a copy of etcd from now while

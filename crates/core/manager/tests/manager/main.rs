@@ -25,6 +25,7 @@ mod scale;
 mod server;
 mod silences;
 mod snapshots;
+mod splits;
 mod standbys;
 mod status;
 mod tenures;

@@ -78,6 +78,7 @@ fn the_surplus_stays_until_the_group_serves_without_it() {
 #[test]
 fn a_group_with_one_copy_gets_a_second_sooner() {
     let mut world = World::healthy(5, 5, 1);
+    world.introduce_managers();
     (world.servers[0].up, world.servers[1].up) = (false, false);
     world.run(3);
     assert_says(&world.status(0), "no second copy");
@@ -88,6 +89,7 @@ fn a_group_with_one_copy_gets_a_second_sooner() {
 /// So many racks of two servers, of which `racks` lose power one after another.
 fn going_dark(all: usize, racks: usize, seconds_apart: u64) -> World {
     let mut world = World::healthy(all, all * 2, 2);
+    world.introduce_managers();
     for rack in 0..racks {
         world.run(seconds_apart);
         (world.servers[rack].up, world.servers[rack + all].up) = (false, false);
@@ -121,6 +123,7 @@ fn a_rack_that_has_been_retired_does_not_count_as_dark() {
     let mut world = World::healthy(6, 12, 1);
     let config = Config { urgent_grace: Duration::from_secs(2), ..Config::default() };
     world.managers.fill_with(|| ManagerNode::with(world.now, config.clone()));
+    world.introduce_managers();
     world.run(2);
     let place = Place { kind: PlaceKind::Rack, name: "rack5".into() };
     world.call(0, Request::Drain { place: place.clone() }).unwrap();

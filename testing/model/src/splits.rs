@@ -1,0 +1,195 @@
+//! One group under a live fork, with the network split in any way.
+//!
+//! Invariant: the group serves with changed members under at most one of the two maps.
+//!
+//! The maps begin alike, and each changes the group once. If two drives are kept, that is an ordinary
+//! failover, and waits for nothing. If one is, it is a lone survivor. Whoever has heard of one side's
+//! change follows only that side, but a manager forgets this when it restarts. [`quorums`](crate::quorums)
+//! has the other drives, of which this keeps only which sides they have given a quorum.
+
+use stateright::{Model, Property};
+
+use crate::Verdict;
+
+const DRIVES: usize = 3;
+const MANAGERS: usize = 3;
+
+/// One bit for each drive.
+type Set = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// To leave two silent drives behind, a survivor needs the testimony of every manager.
+    AllManagersTestify,
+    /// None of them may have restarted since those drives were heard.
+    NoneHasRestarted,
+    /// To leave one behind, it needs a read quorum or most managers.
+    BreakTies,
+    /// Managers are asked after the announcement.
+    TestifyAfterAnnouncing,
+}
+
+#[derive(Clone, Debug)]
+pub struct Splits {
+    pub without: Option<Rule>,
+    /// Whether only one side can have a write quorum, as with a fixed casting vote.
+    pub has_no_ties: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Side {
+    /// 0 until the group has been changed.
+    kept: Set,
+    has_write_quorum: bool,
+    has_read_quorum: bool,
+    /// The drives that have reported since a manager was last seen to have restarted.
+    heard: Set,
+    /// The managers that have testified.
+    testified: Set,
+    may_serve: bool,
+    has_served: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    awaited: Set,
+    sides: [Side; 2],
+    drives: [Option<usize>; DRIVES],
+    managers: [Option<usize>; MANAGERS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Change { manager: usize, kept: Set },
+    Follow { manager: usize },
+    Restart { manager: usize },
+    Testify { manager: usize },
+    Report { drive: usize },
+    Note { drive: usize },
+    Announce { to_a_read_quorum: bool },
+    Release,
+    Serve,
+}
+
+impl Splits {
+    pub fn check(self, threads: usize) -> Verdict<(usize, Step)> {
+        crate::search(self, threads)
+    }
+
+    fn obeys(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn take(&self, state: &mut State, on: usize, step: Step) -> Option<()> {
+        let (before, other) = (*state, state.sides[1 - on]);
+        let is_free = |it: Option<usize>| (it != Some(1 - on)).then_some(());
+        let noted: Set = (0..DRIVES).map(|it| Set::from(before.drives[it] == Some(on)) << it).sum();
+        let side = &mut state.sides[on];
+        if !matches!(step, Step::Change { .. } | Step::Restart { .. } | Step::Report { .. }) {
+            (side.kept != 0).then_some(())?;
+        }
+        match step {
+            Step::Change { manager, kept } => {
+                is_free(before.managers[manager])?;
+                (side.kept == 0 && kept & !before.awaited == 0 && kept != before.awaited)
+                    .then_some(())?;
+                (side.kept, side.may_serve) = (kept, kept.count_ones() > 1);
+                state.managers[manager] = Some(on);
+            }
+            Step::Follow { manager } => {
+                is_free(before.managers[manager])?;
+                state.managers[manager] = Some(on);
+            }
+            // Its read quorum would show it the other side's announcement.
+            Step::Restart { manager } => {
+                (!other.has_write_quorum).then_some(())?;
+                let is_alike = side.kept == 0 && other.kept == 0;
+                state.managers[manager] = (!is_alike).then_some(on);
+                // A testimony that was given earlier is of the process that has ended.
+                for side in state.sides.iter_mut().filter(|it| it.testified >> manager & 1 == 0) {
+                    side.heard = 0;
+                }
+            }
+            Step::Testify { manager } => {
+                let is_due = side.has_write_quorum || !self.obeys(Rule::TestifyAfterAnnouncing);
+                (is_due && before.managers[manager] == Some(on)).then_some(())?;
+                side.testified |= 1 << manager;
+            }
+            Step::Report { drive } => {
+                is_free(before.drives[drive])?;
+                side.heard |= 1 << drive;
+            }
+            // From a manager, or from another drive.
+            Step::Note { drive } => {
+                is_free(before.drives[drive])?;
+                (noted != 0 || before.managers.contains(&Some(on))).then_some(())?;
+                state.drives[drive] = Some(on);
+            }
+            Step::Announce { to_a_read_quorum } => {
+                let needs_more = to_a_read_quorum || self.has_no_ties;
+                (!other.has_read_quorum && !(needs_more && other.has_write_quorum)).then_some(())?;
+                side.has_write_quorum = true;
+                side.has_read_quorum |= needs_more;
+            }
+            Step::Release => {
+                let silent = before.awaited & !side.kept & !noted;
+                let testimonies = side.testified.count_ones() as usize;
+                let is_safe = match silent.count_ones() {
+                    0 => true,
+                    1 => {
+                        side.has_read_quorum
+                            || 2 * testimonies > MANAGERS
+                            || !self.obeys(Rule::BreakTies)
+                    }
+                    _ if !self.obeys(Rule::AllManagersTestify) => true,
+                    _ => {
+                        testimonies == MANAGERS
+                            && (silent & !side.heard == 0 || !self.obeys(Rule::NoneHasRestarted))
+                    }
+                };
+                side.may_serve |= side.has_write_quorum && is_safe;
+            }
+            Step::Serve => side.has_served |= side.may_serve && side.kept & !noted == 0,
+        }
+        Some(())
+    }
+}
+
+impl Model for Splits {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        [0b111, 0b011].map(|awaited| State { awaited, ..State::default() }).into()
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<(usize, Step)>) {
+        use Step::*;
+        let mut steps = vec![Release, Serve];
+        steps.extend([false, true].map(|to_a_read_quorum| Announce { to_a_read_quorum }));
+        for manager in 0..MANAGERS {
+            steps.extend((1..1 << DRIVES).map(|kept| Change { manager, kept }));
+            steps.extend([Follow { manager }, Restart { manager }, Testify { manager }]);
+        }
+        steps.extend((0..DRIVES).flat_map(|drive| [Report { drive }, Note { drive }]));
+        actions.extend(steps.into_iter().flat_map(|step| [(0, step), (1, step)]));
+    }
+
+    fn next_state(&self, state: &State, (on, step): (usize, Step)) -> Option<State> {
+        let mut next = *state;
+        self.take(&mut next, on, step)?;
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("the group has one history", |_, state: &State| {
+                !state.sides.iter().all(|side| side.has_served)
+            }),
+            Property::sometimes("a survivor goes on without two", |_, state: &State| {
+                let Side { kept, has_served, .. } = state.sides[0];
+                has_served && kept == 0b100 && state.drives[..2] == [None; 2]
+            }),
+        ]
+    }
+}

@@ -1,0 +1,68 @@
+//! Power cuts from which part of the site does not return.
+//!
+//! Invariant: no operator says anything, and yet every volume is served and reads back all that it
+//! saved, unless one of its groups has lost two copies.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_checker::Scope;
+use holdfast_map::{Endpoint, GroupRecord};
+
+use super::guests::{Guest, Mood};
+use super::world::MANAGERS;
+use super::{Fleet, Story};
+use crate::dice::millis;
+use crate::world::{Core, Pid};
+
+const SERVERS_FOR_EACH_DEAD: usize = 100;
+
+impl Fleet {
+    /// First a rack stays dark with its manager, and then one server in a hundred is dead. Gives how long
+    /// the guests waited after each return, and how many groups had lost two copies.
+    pub fn simulate_partial_returns(self) -> Result<[(Duration, usize); 2], String> {
+        let mut tell = |_: &_| {};
+        let mut story = Story::begin(self, &mut tell)?;
+        let pids = || 0..story.world.processes.len();
+        let dark = pids().filter(|&pid| story.world.processes[pid].rack == Some(0)).collect();
+        let server = |pid: Pid| match story.world.endpoints[pid] {
+            Endpoint::Shard(shard) => Some(shard.server),
+            _ => None,
+        };
+        let mut servers = Vec::from_iter(pids().filter_map(server));
+        servers.dedup();
+        servers.truncate(self.servers.div_ceil(SERVERS_FOR_EACH_DEAD));
+        let dead =
+            pids().filter(|&pid| server(pid).is_some_and(|it| servers.contains(&it))).collect();
+
+        let without_a_rack = story.return_without(&dark)?;
+        story.power_on();
+        story.until_status("the rack has caught up", |status| status.balanced)?;
+        let without_servers = story.return_without(&dead)?;
+        story.verdict().map(|_| [without_a_rack, without_servers])
+    }
+}
+
+impl Story<'_> {
+    fn return_without(&mut self, absent: &BTreeSet<Pid>) -> Result<(Duration, usize), String> {
+        self.pass("working", Mood::Working, millis(500))?;
+        let lost = self.drives().into_iter().filter(|it| absent.contains(&it.0));
+        let lost = BTreeSet::from_iter(lost.map(|it| it.1));
+        let Some(Core::Manager(manager)) = &self.world.processes[MANAGERS - 1].core else {
+            return Err("a manager is down".to_owned());
+        };
+        let has_lost_two =
+            |it: &&GroupRecord| it.counted().filter(|it| lost.contains(it)).count() > 1;
+        let may_wait = BTreeSet::from_iter(manager.groups().filter(has_lost_two).map(|it| it.id));
+
+        self.cut(|_| true);
+        let now = self.world.now - Default::default();
+        let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
+        let outages: Vec<_> = self.guests().map(begin).collect();
+        self.world.run_for(millis(2500));
+        self.guests().zip(outages).for_each(|(guest, id)| guest.history.outage_ended(id));
+        let returned = self.world.now;
+        self.power_on_all_but(absent);
+        Ok((self.until_served_again(returned, &may_wait)?, may_wait.len()))
+    }
+}

@@ -18,7 +18,10 @@ go on from each of them, so keeping only one is now announced too, and needs a r
 - A lone survivor's first write waits for a round of testimonies, which managers ask for every 1.5 s.
 - If two of a group's drives fall silent together and a manager is silent too, or restarts first, the survivor takes no writes until one of those drives returns or an operator runs `map confirm`.
   Two racks that go dark together often include a manager's. One dark rack, or failures that come one after another, need nothing new.
-- The same holds after a power cut, for a group that had dropped one drive before it and lacks another after it, if both stay silent.
 
-**Tests.** The four in `splits.rs`, of which the first replaces the known bug's, and `testing/model/tests/splits.rs`. The planted bugs are `survivor-overlooks-a-fork`, `restarted-manager-releases-a-survivor`,
+**What is left.** If the survivor dropped its copies one by one without serving in between, and the managers then restart in the split, they count only the second drop:
+`known_bug_managers_that_restart_in_a_split_forget_that_a_drop_never_served`. At first they counted every drive that the group had ever dropped. But a past witness shares a rack
+with a copy, so an ordinary return with a dark rack would then need an operator. A fix must record durably in which config each group last served.
+
+**Tests.** Those in `splits.rs`, of which the first replaces the known bug's, and `testing/model/tests/splits.rs`. The planted bugs are `survivor-overlooks-a-fork`, `restarted-manager-releases-a-survivor`,
 `both-of-two-go-on-alone` and `keeping-one-is-unannounced`. Tests of lone survivors now have their managers exchange testimonies, as real ones do.

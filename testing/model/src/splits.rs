@@ -60,13 +60,27 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    Change { manager: usize, kept: Set },
-    Follow { manager: usize },
-    Restart { manager: usize },
-    Testify { manager: usize },
-    Report { drive: usize },
-    Note { drive: usize },
-    Announce { to_a_read_quorum: bool },
+    Change {
+        manager: usize,
+        kept: Set,
+    },
+    Follow {
+        manager: usize,
+    },
+    Restart {
+        manager: usize,
+    },
+    Testify {
+        manager: usize,
+    },
+    /// Every drive that has not heard of the other side does so. Fewer would release less.
+    Report,
+    Note {
+        drive: usize,
+    },
+    Announce {
+        to_a_read_quorum: bool,
+    },
     Release,
     Serve,
 }
@@ -85,7 +99,7 @@ impl Splits {
         let is_free = |it: Option<usize>| (it != Some(1 - on)).then_some(());
         let noted: Set = (0..DRIVES).map(|it| Set::from(before.drives[it] == Some(on)) << it).sum();
         let side = &mut state.sides[on];
-        if !matches!(step, Step::Change { .. } | Step::Restart { .. } | Step::Report { .. }) {
+        if !matches!(step, Step::Change { .. } | Step::Restart { .. } | Step::Report) {
             (side.kept != 0).then_some(())?;
         }
         match step {
@@ -115,9 +129,9 @@ impl Splits {
                 (is_due && before.managers[manager] == Some(on)).then_some(())?;
                 side.testified |= 1 << manager;
             }
-            Step::Report { drive } => {
-                is_free(before.drives[drive])?;
-                side.heard |= 1 << drive;
+            Step::Report => {
+                let reports = |it: usize| Set::from(is_free(before.drives[it]).is_some()) << it;
+                side.heard |= (0..DRIVES).map(reports).sum::<Set>();
             }
             // From a manager, or from another drive.
             Step::Note { drive } => {
@@ -165,13 +179,17 @@ impl Model for Splits {
 
     fn actions(&self, _: &State, actions: &mut Vec<(usize, Step)>) {
         use Step::*;
-        let mut steps = vec![Release, Serve];
+        let mut steps = vec![Report, Release, Serve];
         steps.extend([false, true].map(|to_a_read_quorum| Announce { to_a_read_quorum }));
         for manager in 0..MANAGERS {
-            steps.extend((1..1 << DRIVES).map(|kept| Change { manager, kept }));
             steps.extend([Follow { manager }, Restart { manager }, Testify { manager }]);
         }
-        steps.extend((0..DRIVES).flat_map(|drive| [Report { drive }, Note { drive }]));
+        steps.extend((0..DRIVES).map(|drive| Note { drive }));
+        // Any other changes are these under other names.
+        actions.extend([0b001, 0b011].map(|kept| (0, Change { manager: 0, kept })));
+        for manager in 0..2 {
+            actions.extend([0b010, 0b110].map(|kept| (1, Change { manager, kept })));
+        }
         actions.extend(steps.into_iter().flat_map(|step| [(0, step), (1, step)]));
     }
 
@@ -188,7 +206,10 @@ impl Model for Splits {
             }),
             Property::sometimes("a survivor goes on without two", |_, state: &State| {
                 let Side { kept, has_served, .. } = state.sides[0];
-                has_served && kept == 0b100 && state.drives[..2] == [None; 2]
+                has_served
+                    && kept == 0b001
+                    && state.awaited == 0b111
+                    && state.drives[1..] == [None; 2]
             }),
         ]
     }

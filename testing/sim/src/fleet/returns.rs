@@ -35,6 +35,13 @@ impl Fleet {
         let dead =
             pids().filter(|&pid| server(pid).is_some_and(|it| servers.contains(&it))).collect();
 
+        // So that groups have past witnesses, some of which will be dark.
+        story.pass("working", Mood::Working, millis(500))?;
+        story.cut(|rack| rack == 1);
+        story.until_all_have_flushed()?;
+        story.power_on();
+        story.until_status("the first rack has caught up", |status| status.balanced)?;
+
         let without_a_rack = story.return_without(&dark)?;
         story.power_on();
         story.until_status("the rack has caught up", |status| status.balanced)?;

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use holdfast_block::DriveId;
 use holdfast_manager::api::Request;
-use holdfast_map::GroupRecord;
+use holdfast_map::{Endpoint, GroupRecord, Proposal};
+use holdfast_wire::control::ToManager;
 
 use crate::announcements::{gone_on_alone, with_survivors_that_go_on};
 use crate::old_maps::set_up;
@@ -95,4 +97,38 @@ fn a_survivor_that_waits_for_a_manager_goes_on_once_a_copy_returns_or_an_operato
         world.run(5);
         assert!(world.groups().iter().all(|it| !it.unannounced));
     }
+}
+
+/// The first drop never reaches the second copy, which goes on with the first under the other etcd.
+fn drop_two_without_serving(do_managers_restart: bool) {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    let before = world.groups();
+    let theirs = split(&mut world, 4, 6);
+    let is_theirs = |drive: &DriveId| drive.0 >= 4 * 256;
+    let group = before.iter().find(|it| it.counted().filter(is_theirs).count() == 2).unwrap();
+    let primary = group.counted().find(|it| !is_theirs(it)).unwrap();
+    let counted = vec![primary, group.counted().find(is_theirs).unwrap()];
+    let (group, config, witnesses) = (group.id, group.config, Vec::new());
+    let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+    let from = Endpoint::Shard(world.servers[primary.0 as usize / 256].id);
+    world.tell(0, from, ToManager::Propose(vec![proposal]));
+    run_only(&mut world, 0..4);
+    if do_managers_restart {
+        for node in &mut world.managers[..2] {
+            *node = ManagerNode::new(world.now);
+        }
+        world.run(10);
+    }
+    assert_that_none_has_parted(&before, &world.groups(), &theirs);
+}
+
+#[test]
+fn a_survivor_that_dropped_its_copies_one_by_one_waits_too() {
+    drop_two_without_serving(false);
+}
+
+#[test]
+#[should_panic(expected = "a group has gone on under both maps")]
+fn known_bug_managers_that_restart_in_a_split_forget_that_a_drop_never_served() {
+    drop_two_without_serving(true);
 }

@@ -116,6 +116,7 @@ Those commands are now in `holdfast-lab`.
 Each says how the bug showed, what caused it, how it was fixed and what that cost. [The README](../README.md#known-issues) lists those that are open.
 
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
+- [A group went on in both parts of a split cluster](bug-a-group-goes-on-in-both-parts-of-a-split.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [The balancer of a large cluster moved groups in circles](bug-balancer-moves-in-circles.md)
 - [A bare name over TCP entered the next volume of that name](bug-bare-name-enters-the-next-volume.md)

@@ -45,9 +45,9 @@ middle of a storm, where `disaster` strikes a cluster at rest and the plots stri
 [advice to overwrite a good block](bug-status-says-to-overwrite-before-asking.md), and the next found
 [advice to accept a needless loss](bug-status-advises-a-loss-before-hearing-every-drive.md).
 
-The search of every drive makes one new exception. A drive that is dark when its copy is moved away erases that copy on its return, whatever has
-happened since. If three of that group's drives have been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
-It is a known issue, and no fix has been tried. Putting off the erasure would not be enough, because no repair asks a drive that the record does not list.
+The search of every drive made one new exception. A drive that was dark when its copy was moved away erased that copy on its return, whatever had
+happened since. If three of that group's drives had been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
+That has [since been fixed](bug-let-go-drive-erases-the-last-copy.md), and the exception is gone.
 
 ## With each fix taken out
 
@@ -86,6 +86,16 @@ Our first answers to these three were wider than their causes. [The review](revi
 Any block of an exposed group used to be allowed an error until the cluster was healthy. Now the auditor overhears each answer in which a primary calls a block lost, and opens
 the drives in that instant (`auditor/errors.rs`). The run fails if a drive that writes wait for has that very write, or if an unharmed counted copy has the block at all. A guest may get an
 error only for a block that has passed this test.
+
+An unharmed drive that had called a write durable was also excused for lacking it, if its group was exposed. No seed needed that excuse, and it is gone.
+
+## Drives that come and go
+
+Random storms seldom harm three drives of one group, so they say little about which drives are erased meanwhile. The `erasures` profile always does. Its drives go dark and return in any order,
+and in the middle every counted copy loses every block. Any block that some other drive then had must be repaired. The profile and the plot `drive-that-was-let-go-returns`
+were written to attack [the first fix for such drives](bug-let-go-drive-erases-the-last-copy.md), which lost blocks in 7 of 1,900 of the profile's seeds.
+
+It also found a mistake of the simulator. Etcd was lost a tenth of a second after all copies of a catalog, while `status` still said to wait. The calm now waits until the catalog has been saved again, and fails if it never is.
 
 ## What is not done
 

@@ -9,6 +9,8 @@ failover, which needs one manager and no quorum. The third copy goes on alone in
 [every manager testifies](../docs/design/old-maps.md#a-fork-in-a-split-network), and none may have restarted since the silent copies were heard. A group that waits for only two drives could
 go on from each of them, so keeping only one is now announced too, and needs a read quorum or most managers.
 
+The story still failed after that, because the rebuild took a survivor that had been activated for one that had served. It now knows that an unannounced record has not.
+
 **What was rejected,** on paper.
 - Announcing every failover. It would take three transactions and a barrier on most drives of the cluster, and has 30 ms.
 - Having most managers agree to every failover, so that most would do for a survivor. That is a consensus of our own, on the path of every stall.
@@ -24,4 +26,4 @@ go on from each of them, so keeping only one is now announced too, and needs a r
 with a copy, so an ordinary return with a dark rack would then need an operator. A fix must record durably in which config each group last served.
 
 **Tests.** Those in `splits.rs`, of which the first replaces the known bug's, and `testing/model/tests/splits.rs`. The planted bugs are `survivor-overlooks-a-fork`, `restarted-manager-releases-a-survivor`,
-`both-of-two-go-on-alone` and `keeping-one-is-unannounced`. Tests of lone survivors now have their managers exchange testimonies, as real ones do.
+`held-survivor-seems-to-have-served`, `both-of-two-go-on-alone` and `keeping-one-is-unannounced`. Tests of lone survivors now have their managers exchange testimonies, as real ones do.

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use holdfast_block::DriveId;
-use holdfast_manager::api::Request;
+use holdfast_manager::api::{MapRebuildState, Request};
 use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::control::ToManager;
 
 use crate::announcements::{gone_on_alone, with_survivors_that_go_on};
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::old_maps::set_up;
 use crate::world::{ManagerNode, World, assert_says};
 
@@ -52,6 +53,18 @@ fn no_group_goes_on_in_both_parts_whether_or_not_they_are_halves() {
         run_only(&mut world, 0..first);
         assert_that_none_has_parted(&before, &world.groups(), &theirs);
     }
+}
+
+#[test]
+fn a_rebuild_after_the_split_sets_aside_the_survivors_that_were_held_back() {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    split(&mut world, 4, 6);
+    run_only(&mut world, 0..4);
+    assert!(world.groups().iter().any(|it| it.unannounced));
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |_| true);
+    let rebuilt = rebuild(&mut world, 0, APPLY);
+    assert_eq!(rebuilt.state, MapRebuildState::Done, "{rebuilt:?}");
 }
 
 /// It has forgotten the failovers that it made under the other etcd.

@@ -6,10 +6,17 @@
 failover, which needs one manager and no quorum. The third copy goes on alone in the other part. The model's `breaking_ties_is_not_enough` shows it.
 
 **The fix.** Either every failover must ask somebody whom the survivor also asks, or the survivor must ask everybody who could have made one. It now does the second:
-[every manager testifies](../docs/design/old-maps.md#a-fork-in-a-split-network), and none may have restarted since the silent copies were heard. A group that waits for only two drives could
+[every manager testifies](../docs/design/old-maps.md#a-fork-in-a-split-network), and none may have restarted since the silent copies were heard. A group that has only two copies could
 go on from each of them, so keeping only one is now announced too, and needs a read quorum or most managers.
 
 The story still failed after that, because the rebuild took a survivor that had been activated for one that had served. It now knows that an unannounced record has not.
+
+**The first attempt had four faults.** The review found the second as well.
+- Managers that had restarted counted only a group's last drop, since they did not know whether it had served since the one before. Counting every past drop
+  made a return with a dark rack need an operator, because a past witness shares a rack with a copy. Now the copies' last writes, and `served_in` in the record, show when it served.
+- A survivor counts its recruit first and drops its old partner afterwards, so it seemed to keep two drives. Only those that it last served with count now.
+- A copy and a standby were taken for a pair that could fail over. So racks that went dark one by one needed every manager. Only members in two racks are such a pair.
+- A survivor was given a new member before it was held back, and so stopped answering reads.
 
 **What was rejected,** on paper.
 - Announcing every failover. It would take three transactions and a barrier on most drives of the cluster, and has 30 ms.
@@ -18,12 +25,13 @@ The story still failed after that, because the rebuild took a survivor that had 
 
 **The cost.**
 - A lone survivor's first write waits for a round of testimonies, which managers ask for every 1.5 s.
-- If two of a group's drives fall silent together and a manager is silent too, or restarts first, the survivor takes no writes until one of those drives returns or an operator runs `map confirm`.
-  Two racks that go dark together often include a manager's. One dark rack, or failures that come one after another, need nothing new.
-
-**What is left.** If the survivor dropped its copies one by one without serving in between, and the managers then restart in the split, they count only the second drop:
-`known_bug_managers_that_restart_in_a_split_forget_that_a_drop_never_served`. At first they counted every drive that the group had ever dropped. But a past witness shares a rack
-with a copy, so an ordinary return with a dark rack would then need an operator. A fix must record durably in which config each group last served.
+- A group that loses its second copy before it has served with a third waits for an announcement, as one that calls back a resting copy does. So does the first
+  failover after a power cut of a group that has never been written to with its present members.
+- **A promise is broken, and this is a known issue.** If two copies fall silent together and a manager is silent too, or restarts first, the survivor takes no writes until one of them returns
+  or an operator runs `map confirm`. L4 and L6 say that it needs nobody. Two racks of fifteen include a manager's 37% of the time. We took a stall that `status` names over
+  two histories. The survivor's side cannot tell this from the split, so a cure must change the other side: no drop would reach the drives until a second manager follows it.
+  That is on the path of every failover, and we did not try it. The test is `known_bug_two_copies_that_fall_silent_with_a_manager_need_an_operator`.
+- The group's record has a new field, so the formats of the map, the wire and a copy's metadata changed.
 
 **Tests.** Those in `splits.rs`, of which the first replaces the known bug's, and `testing/model/tests/splits.rs`. The planted bugs are `survivor-overlooks-a-fork`, `restarted-manager-releases-a-survivor`,
-`held-survivor-seems-to-have-served`, `both-of-two-go-on-alone` and `keeping-one-is-unannounced`. Tests of lone survivors now have their managers exchange testimonies, as real ones do.
+`held-survivor-seems-to-have-served`, `both-of-two-go-on-alone`, `keeping-one-is-unannounced`, `recruit-counts-as-kept`, `only-the-last-drop-has-rivals` and `held-survivor-gets-a-member`. Tests of lone survivors now have their managers exchange testimonies, as real ones do.

@@ -2,8 +2,8 @@
 //!
 //! Invariant: the group serves with changed members under at most one of the two maps.
 //!
-//! The maps begin alike, and each changes the group once. If two drives are kept, that is an ordinary
-//! failover, and waits for nothing. If one is, it is a lone survivor. Whoever has heard of one side's
+//! The maps begin alike, and each changes the group once. If two copies are kept, that is an ordinary
+//! failover, and waits for nothing. If one is, with or without a standby, it is a lone survivor. Whoever has heard of one side's
 //! change follows only that side, but a manager forgets this when it restarts. [`quorums`](crate::quorums)
 //! has the other drives, of which this keeps only which sides they have given a quorum.
 
@@ -19,11 +19,11 @@ type Set = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// To leave two silent drives behind, a survivor needs the testimony of every manager.
+    /// To leave two silent copies behind, a survivor needs the testimony of every manager.
     AllManagersTestify,
     /// None of them may have restarted since those drives were heard.
     NoneHasRestarted,
-    /// To leave one behind, it needs a read quorum or most managers.
+    /// To leave less behind, it needs a read quorum or most managers.
     BreakTies,
     /// Managers are asked after the announcement.
     TestifyAfterAnnouncing,
@@ -53,6 +53,8 @@ struct Side {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     awaited: Set,
+    /// The others are standbys.
+    copies: Set,
     sides: [Side; 2],
     drives: [Option<usize>; DRIVES],
     managers: [Option<usize>; MANAGERS],
@@ -107,7 +109,7 @@ impl Splits {
                 is_free(before.managers[manager])?;
                 (side.kept == 0 && kept & !before.awaited == 0 && kept != before.awaited)
                     .then_some(())?;
-                (side.kept, side.may_serve) = (kept, kept.count_ones() > 1);
+                (side.kept, side.may_serve) = (kept, (kept & before.copies).count_ones() > 1);
                 state.managers[manager] = Some(on);
             }
             Step::Follow { manager } => {
@@ -148,9 +150,9 @@ impl Splits {
             Step::Release => {
                 let silent = before.awaited & !side.kept & !noted;
                 let testimonies = side.testified.count_ones() as usize;
-                let is_safe = match silent.count_ones() {
-                    0 => true,
-                    1 => {
+                let is_safe = match (silent & before.copies).count_ones() {
+                    _ if silent == 0 => true,
+                    0 | 1 => {
                         side.has_read_quorum
                             || 2 * testimonies > MANAGERS
                             || !self.obeys(Rule::BreakTies)
@@ -174,7 +176,8 @@ impl Model for Splits {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        [0b111, 0b011].map(|awaited| State { awaited, ..State::default() }).into()
+        let shapes = [(0b111, 0b111), (0b111, 0b011), (0b011, 0b011)];
+        shapes.map(|(awaited, copies)| State { awaited, copies, ..State::default() }).into()
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<(usize, Step)>) {
@@ -208,7 +211,7 @@ impl Model for Splits {
                 let Side { kept, has_served, .. } = state.sides[0];
                 has_served
                     && kept == 0b001
-                    && state.awaited == 0b111
+                    && state.copies == 0b111
                     && state.drives[1..] == [None; 2]
             }),
         ]

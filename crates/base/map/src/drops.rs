@@ -3,10 +3,10 @@
 //! Any two of the drives that writes wait for can serve a group. If only one of them is dropped, every
 //! such pair still has a drive that knows of the change. If two are dropped, they could come back with
 //! an old map and serve old data, and neither would know better. docs/old-maps.md has the whole argument.
-//! Under a fork, each of only two drives could also go on without the other.
+//! Under a fork, a drive that needs a newcomer in order to go on could have a rival that does the same.
 //!
 //! Invariant: between one config that served and the next, either writes have stopped waiting for at
-//! most one drive and still wait for two others, or the record has been `unannounced`.
+//! most one drive and the others suffice, or the record has been `unannounced`.
 
 use holdfast_block::DriveId;
 use serde::{Deserialize, Serialize};
@@ -24,14 +24,22 @@ pub struct Dropped {
 impl GroupRecord {
     /// This record as it must be written in the place of `previous`. `served_in` is the last config in
     /// which the group is known to have served. Knowing too little only costs an announcement.
-    pub fn succeeding(mut self, previous: &Self, served_in: Option<u32>) -> Self {
+    pub fn succeeding(mut self, previous: &Self, served_in: u32) -> Self {
+        self.served_in = served_in.max(previous.served_in);
         let mut dropped: Vec<_> = previous.awaited().filter(|&it| !self.awaits(it)).collect();
-        let Some(&drive) = dropped.first() else { return self };
+        let Some(&drive) = dropped.first() else {
+            if previous.unannounced && !self.unannounced {
+                self.served_in = previous.config;
+            }
+            return self;
+        };
         // Until the group has served, the drives that it kept may not have heard of the earlier drop.
-        let earlier = previous.last_drop.filter(|it| Some(it.since) > served_in);
+        let earlier = previous.last_drop.filter(|it| it.since > self.served_in);
         dropped.extend(earlier.map(|it| it.drive).filter(|&it| it != drive && !self.awaits(it)));
-        let kept = previous.awaited().filter(|&it| self.awaits(it)).count();
-        self.unannounced |= dropped.len() > 1 || kept < 2;
+        // Nor may the dropped one have heard of those that have joined.
+        let old = previous.present_terms().filter(|term| term.since <= self.served_in);
+        let kept = Vec::from_iter(old.map(|term| term.drive).filter(|&it| self.awaits(it)));
+        self.unannounced |= dropped.len() > 1 || !self.suffices(&kept);
         self.last_drop = (!self.unannounced).then_some(Dropped { drive, since: self.config });
         self
     }
@@ -52,7 +60,7 @@ mod tests {
         record
     }
 
-    fn count(record: &GroupRecord, counted: &[u64], served_in: Option<u32>) -> GroupRecord {
+    fn count(record: &GroupRecord, counted: &[u64], served_in: u32) -> GroupRecord {
         let (group, config, primary) = (record.id, record.config, DriveId(3));
         let (counted, witnesses) = (counted.iter().copied().map(DriveId).collect(), Vec::new());
         let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
@@ -61,17 +69,25 @@ mod tests {
 
     #[test]
     fn one_drop_needs_no_announcement_and_two_do() {
-        assert!(!count(&growing(), &[2, 3], None).unannounced);
-        assert!(count(&growing(), &[3, 4], Some(1)).unannounced);
+        assert!(!count(&growing(), &[2, 3], 0).unannounced);
+        assert!(count(&growing(), &[3, 4], 1).unannounced);
     }
 
     #[test]
     fn a_second_drop_is_announced_unless_the_group_has_served_since_the_first() {
-        let recruited = count(&count(&growing(), &[2, 3], Some(1)), &[2, 3, 4], Some(1));
+        let recruited = count(&count(&growing(), &[2, 3], 1), &[2, 3, 4], 1);
         assert!(!recruited.unannounced);
-        assert!(count(&recruited, &[3, 4], Some(1)).unannounced);
-        assert!(count(&recruited, &[3, 4], None).unannounced);
-        assert!(!count(&recruited, &[3, 4], Some(2)).unannounced);
-        assert!(!count(&recruited, &[1, 3, 4], Some(1)).unannounced, "the first is back");
+        assert!(count(&recruited, &[3, 4], 1).unannounced);
+        assert!(count(&recruited, &[3, 4], 0).unannounced);
+        assert!(!count(&recruited, &[3, 4], 3).unannounced);
+        let returned = count(&count(&growing(), &[2, 3], 1), &[1, 2, 3], 2);
+        assert!(!count(&returned, &[2, 3], 2).unannounced, "the first was back");
+    }
+
+    #[test]
+    fn a_drop_is_announced_if_the_rest_would_not_suffice_without_a_newcomer() {
+        let recruited = count(&count(&growing(), &[2, 3], 1), &[2, 3, 4], 2);
+        assert!(count(&recruited, &[3, 4], 2).unannounced);
+        assert!(!count(&recruited, &[2, 3], 2).unannounced);
     }
 }

@@ -39,6 +39,8 @@ pub struct GroupRecord {
     pub unannounced: bool,
     /// What [`Self::succeeding`] needs to know of earlier changes.
     pub last_drop: Option<Dropped>,
+    /// The last config in which the group was known to have served, or been free to, when this was written.
+    pub served_in: u32,
     pub moving: Option<Relocation>,
     /// The moves that managers mean to make next, in order, to bring the group to another copyset.
     /// Each is checked again when its turn comes.
@@ -150,6 +152,7 @@ impl GroupRecord {
             open_vote: true,
             unannounced: false,
             last_drop: None,
+            served_in: 1,
             moving: None,
             onward: Vec::new(),
             excused: Vec::new(),

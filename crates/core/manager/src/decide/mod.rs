@@ -22,6 +22,7 @@ pub mod placement;
 pub mod quorum;
 pub mod rebuild;
 pub mod revocations;
+pub mod rivals;
 pub mod snapshots;
 pub mod standbys;
 pub mod starts;

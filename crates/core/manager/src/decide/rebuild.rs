@@ -8,7 +8,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, Time};
 use holdfast_map::{GroupRecord, Member, Relocation};
 use holdfast_wire::control::{CopyState, Headroom, Stall};
 
@@ -16,7 +16,7 @@ use super::outages::Outages;
 use super::placement::Placer;
 use super::quorum::Quorum;
 use super::standbys::{self, Candidates};
-use super::{erasure, limps, loss};
+use super::{erasure, limps, loss, rivals};
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
@@ -37,15 +37,17 @@ pub struct Batch<'a> {
     standbys: Candidates<'a>,
     outages: Outages<'a>,
     has_write_quorum: OnceCell<bool>,
+    managers_run_since: Option<Time>,
 }
 
 impl<'a> Batch<'a> {
-    pub fn new(view: View<'a>) -> Self {
+    pub fn new(view: View<'a>, managers_run_since: Option<Time>) -> Self {
         Self {
             placer: None,
             standbys: Candidates::new(view),
             outages: Outages::new(view),
             has_write_quorum: OnceCell::new(),
+            managers_run_since,
         }
     }
 }
@@ -55,7 +57,7 @@ pub fn review<'a>(
     view: View<'a>,
     config: &Config,
     group: &GroupRecord,
-    Batch { placer, standbys, outages, has_write_quorum }: &mut Batch<'a>,
+    Batch { placer, standbys, outages, has_write_quorum, managers_run_since }: &mut Batch<'a>,
 ) -> Option<GroupRecord> {
     let mut next = group.clone();
     let (gone, kept): (Vec<Member>, Vec<Member>) = group
@@ -75,7 +77,9 @@ pub fn review<'a>(
     } else {
         // The others could confirm a copy of etcd and go on. A member that was added meanwhile would
         // then have a history of its own, and leave a rebuild of the map in doubt.
-        if *has_write_quorum.get_or_init(|| view.has_quorum(Quorum::Write)) {
+        if *has_write_quorum.get_or_init(|| view.has_quorum(Quorum::Write))
+            && !rivals::would_be_held(view, group, *managers_run_since)
+        {
             find_member(view, &mut next, (&gone, &kept), placer);
         }
         standbys.replace_silent(config, &mut next, group);

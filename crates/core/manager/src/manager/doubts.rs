@@ -18,6 +18,7 @@ use super::tasks::TASK_LIFE;
 use super::{Job, Manager};
 use crate::api::{DriveCondition, Error, ErrorKind, Problem};
 use crate::decide::quorum::{self, Quorum, Tally};
+use crate::decide::rivals;
 use crate::diagnosis;
 use crate::etcd::Revision;
 use crate::fleet::View;
@@ -129,8 +130,7 @@ impl Manager {
     /// restarted, it takes itself for a lone survivor, and must not be helped to act as one.
     pub(super) fn may_have_gone_on_unheard(&self, now: Time, group: &GroupRecord) -> bool {
         let (view, unheard) = (self.view(now), &self.confirmation.unheard);
-        let is_operators_choice = group.open_vote || group.trusted.is_some();
-        !is_operators_choice
+        !rivals::has_operators_word(group)
             && group.awaited().filter(|drive| !unheard.contains(drive)).count() < 2
             && group.awaited().any(|drive| unheard.contains(&drive) && !view.is_written_off(drive))
     }

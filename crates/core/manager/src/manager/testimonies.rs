@@ -8,6 +8,7 @@
 //! has been asked since it ended, and has acted on nothing that the map lacks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{MapVersion, WriterId};
@@ -16,6 +17,9 @@ use super::Manager;
 use crate::api::Testimony;
 use crate::etcd::Revision;
 use crate::mirror::shuffle;
+
+/// Managers that run have testified long before this.
+pub const TESTIMONY_DUE: Duration = Duration::from_secs(5);
 
 /// By the other managers' positions in the cluster file. `None` if it is not known who they are.
 #[derive(Default)]
@@ -73,17 +77,20 @@ impl Manager {
         2 * (1 + followers.count()) > 1 + others.len()
     }
 
-    /// Whether all of them had, and remember all that they have acted on since `running_since`.
-    pub(super) fn do_all_managers_follow(
-        &self,
-        revision: Revision,
-        since: Time,
-        running_since: Time,
-    ) -> bool {
-        let vouches =
-            |it: &Heard| self.follows(it, revision, since) && it.known_since <= running_since;
+    /// Whether all of them had.
+    pub(super) fn do_all_managers_follow(&self, revision: Revision, since: Time) -> bool {
+        let follows =
+            |it: &Option<Heard>| it.as_ref().is_some_and(|it| self.follows(it, revision, since));
+        self.testimonies.0.as_ref().is_some_and(|others| others.values().all(follows))
+    }
+
+    /// Since when all the others remember what they have acted on. `None` if one has fallen silent.
+    pub(super) fn managers_run_since(&self, now: Time) -> Option<Time> {
         let mut others = self.testimonies.0.iter().flat_map(BTreeMap::values);
-        self.testimonies.0.is_some() && others.all(|it| it.as_ref().is_some_and(vouches))
+        others.try_fold(Time::default(), |since, heard| {
+            let heard = heard.as_ref().filter(|it| now - it.asked < TESTIMONY_DUE)?;
+            Some(since.max(heard.known_since))
+        })
     }
 
     fn follows(&self, heard: &Heard, revision: Revision, since: Time) -> bool {

@@ -127,7 +127,8 @@ impl Manager {
 
     fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (mut batch, mut shared) = (Vec::new(), rebuild::Batch::new(view));
+        let (mut batch, mut shared) =
+            (Vec::new(), rebuild::Batch::new(view, self.managers_run_since(now)));
         if now < self.upkeep.review_at {
             return batch;
         }

@@ -66,7 +66,9 @@ fn is_idle(
     let counted = side.iter().filter(|(drive, _)| record.counts(*drive));
     let last = counted.map(|(_, copy)| last_served_in(copy)).max().unwrap_or(record.config).max(1);
     // Copies are activated under a record that is unannounced, but it has not served since its last drop.
-    let last_drop = record.past_terms.first().filter(|_| record.unannounced);
+    // That does not hold for a later record, which a full drive may have had no room to note.
+    let last_drop =
+        record.past_terms.first().filter(|_| record.unannounced && last <= record.config);
     let last = last_drop.map_or(last, |term| last.min(term.until.saturating_sub(1).max(1)));
     record.terms_in(last).any(|term| match copies.iter().find(|it| it.0 == term.drive) {
         Some((_, copy)) => route_of(copy).is_some_and(|own| {

@@ -29,9 +29,8 @@ fn of_two_rival_proposals_one_wins_and_the_rest_of_the_batch_goes_through() {
     assert_eq!(world.etcd.revision(), revision + 2);
     world.tick();
     let after = world.groups();
-    let accepted = |it: &GroupRecord, place| {
-        it.after(&without(it, place)).unwrap().succeeding(it, Some(it.config))
-    };
+    let accepted =
+        |it: &GroupRecord, place| it.after(&without(it, place)).unwrap().succeeding(it, it.config);
     assert_eq!(after[0], accepted(&before[0], 1));
     for (before, after) in before.iter().zip(&after).skip(1) {
         assert_eq!(*after, accepted(before, 2));

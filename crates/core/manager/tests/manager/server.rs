@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_block::{DriveId, Epoch, GroupId, Version, VolumeId};
 use holdfast_map::{GroupRecord, KnownVersions, Proposal, Route, ServerId, ShardId};
 use holdfast_wire::control::*;
 
@@ -71,6 +71,8 @@ pub struct Script {
     pub overruled_have_more: bool,
     /// No merge is reported done.
     pub merges_wait: bool,
+    /// The config of each group's last write.
+    pub written_in: BTreeMap<GroupId, u32>,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
     /// How much of that is not data, but the larger index that sparse data needs.
@@ -78,6 +80,12 @@ pub struct Script {
 }
 
 impl Script {
+    fn head(&self, group: GroupId) -> Version {
+        self.written_in
+            .get(&group)
+            .map_or(Version::ZERO, |&config| Epoch { config, round: 1 }.at(1))
+    }
+
     pub fn size(&self, group: GroupId) -> u64 {
         self.sizes.get(&group).copied().unwrap_or(0)
     }
@@ -288,7 +296,7 @@ impl Server {
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
-                    head: Default::default(),
+                    head: script.head(route.record.id),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
                     is_damaged: bay.losses.iter().any(|it| it.group == route.record.id),

@@ -5,20 +5,25 @@ use std::ops::Range;
 use holdfast_block::DriveId;
 use holdfast_manager::api::{MapRebuildState, Request};
 use holdfast_map::{Endpoint, GroupRecord, Proposal};
-use holdfast_wire::control::ToManager;
+use holdfast_wire::control::{CopyState, Stall, ToManager};
 
-use crate::announcements::{gone_on_alone, with_survivors_that_go_on};
+use crate::announcements::with_survivors_that_go_on;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
-use crate::old_maps::set_up;
-use crate::world::{ManagerNode, World, assert_says};
+use crate::old_maps::{restart_managers, set_up};
+use crate::world::{GRACE_S, ManagerNode, World, assert_says};
 
-/// The last manager has an etcd of its own, and reaches only the servers from `first` on. Each part runs
-/// in turn, so that its servers take the others for dead. Gives the groups under that manager's map.
-fn split(world: &mut World, first: usize, servers: usize) -> Vec<GroupRecord> {
+/// The last manager has an etcd of its own, and reaches only the servers from `first` on.
+fn fork(world: &mut World, first: usize, servers: usize) {
     world.managers[2].fork = Some(world.etcd.clone());
     world.managers[2].deaf_to = (0..first).collect();
     world.managers[..2].iter_mut().for_each(|node| node.deaf_to = (first..servers).collect());
     world.managers.iter_mut().for_each(|node| node.is_walled_off = true);
+}
+
+/// Each part runs in turn, so that its servers take the others for dead. Gives the groups under the last
+/// manager's map.
+fn split(world: &mut World, first: usize, servers: usize) -> Vec<GroupRecord> {
+    fork(world, first, servers);
     run_only(world, first..servers);
     world.managers[2].core.groups().cloned().collect()
 }
@@ -73,8 +78,9 @@ fn a_manager_that_has_restarted_on_this_side_does_not_release_a_survivor() {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     let before = world.groups();
     let theirs = split(&mut world, 4, 6);
-    world.managers[2] = ManagerNode::new(world.now);
     run_only(&mut world, 0..4);
+    world.managers[2] = ManagerNode::new(world.now);
+    world.run(10);
     assert_that_none_has_parted(&before, &world.groups(), &theirs);
 }
 
@@ -92,15 +98,81 @@ fn two_copies_do_not_each_go_on_without_the_other() {
     assert_that_none_has_parted(&before, &world.groups(), &theirs);
 }
 
+/// A dropped copy has returned. The other side counts it before it drops this side's, and so seems to keep two.
 #[test]
-fn a_survivor_that_waits_for_a_manager_goes_on_once_a_copy_returns_or_an_operator_says_so() {
+fn a_copy_that_first_recruits_another_does_not_go_on_beside_its_rival() {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    run_only(&mut world, 0..5);
+    world.servers[5].up = true;
+    world.run(3);
+    let before = world.groups();
+    let is_hit = |it: &&GroupRecord| it.counts(drive(4)) && it.member(drive(5)).is_some();
+    let group = before.iter().find(is_hit).unwrap();
+    let ours = group.counted().find(|&it| it != drive(4)).unwrap();
+    fork(&mut world, 4, 6);
+    propose(&mut world, 2, group, &[drive(4), drive(5), ours], &[]);
+    run_only(&mut world, 4..6);
+    let theirs = Vec::from_iter(world.managers[2].core.groups().cloned());
+    assert!(theirs.iter().any(|it| it.id == group.id && !it.awaits(ours)));
+    run_only(&mut world, 0..4);
+    assert_that_none_has_parted(&before, &world.groups(), &theirs);
+}
+
+fn drive(server: u64) -> DriveId {
+    DriveId(server * 256)
+}
+
+fn server(drive: DriveId) -> usize {
+    drive.0 as usize / 256
+}
+
+/// The first of `counted` proposes to wait for these drives.
+fn propose(
+    world: &mut World,
+    manager: usize,
+    group: &GroupRecord,
+    counted: &[DriveId],
+    witnesses: &[DriveId],
+) {
+    let (group, config, primary) = (group.id, group.config, counted[0]);
+    let (counted, witnesses) = (counted.to_vec(), witnesses.to_vec());
+    let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+    let from = Endpoint::Shard(world.servers[server(primary)].id);
+    world.tell(manager, from, ToManager::Propose(vec![proposal]));
+}
+
+fn lose_the_last_manager(world: &mut World) {
+    (world.managers[2].is_mute, world.managers[2].cut_from_etcd) = (true, true);
+}
+
+fn is_stalled(world: &World, group: &GroupRecord) -> bool {
+    let is_dark = |drive: DriveId| !world.servers[server(drive)].up;
+    group.unannounced || group.awaited().any(is_dark)
+}
+
+/// Two servers fall silent together with a manager. Gives the groups that had a copy on each.
+fn lose_two_copies_and_a_manager() -> (World, Vec<GroupRecord>) {
+    let mut world = with_survivors_that_go_on(3, 12, 2);
+    let mut hit = world.groups();
+    hit.retain(|it| it.counted().filter(|it| [1, 2].contains(&server(*it))).count() == 2);
+    assert!(!hit.is_empty());
+    lose_the_last_manager(&mut world);
+    set_up(&mut world, |server| server != 1 && server != 2);
+    world.run(25);
+    (world, hit)
+}
+
+/// With a new member it would stop answering reads, and the others could no longer do without it.
+#[test]
+fn a_survivor_that_waits_for_a_manager_stays_as_it_is_until_a_copy_returns_or_an_operator_says_so()
+{
     for is_confirmed in [false, true] {
-        let mut world = with_survivors_that_go_on(3, 12, 2);
-        (world.managers[2].is_mute, world.managers[2].cut_from_etcd) = (true, true);
-        set_up(&mut world, |server| server != 1 && server != 2);
-        world.run(25);
-        let waiting = gone_on_alone(&world);
-        assert!(!waiting.is_empty() && waiting.iter().all(|it| it.unannounced));
+        let (mut world, hit) = lose_two_copies_and_a_manager();
+        for old in hit {
+            let now = world.groups().into_iter().find(|it| it.id == old.id).unwrap();
+            assert_eq!(now.members, old.members);
+        }
         assert_says(&world.status(0), "another manager is silent");
 
         match is_confirmed {
@@ -108,7 +180,65 @@ fn a_survivor_that_waits_for_a_manager_goes_on_once_a_copy_returns_or_an_operato
             false => world.servers[1].up = true,
         }
         world.run(5);
-        assert!(world.groups().iter().all(|it| !it.unannounced));
+        assert!(!world.groups().iter().any(|it| is_stalled(&world, it)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a survivor takes no writes")]
+fn known_bug_two_copies_that_fall_silent_with_a_manager_need_an_operator() {
+    let (world, _) = lose_two_copies_and_a_manager();
+    assert!(!world.groups().iter().any(|it| is_stalled(&world, it)), "a survivor takes no writes");
+}
+
+/// The first group has dropped a dead copy, and serves with a standby. Gives its two copies, and that.
+fn with_a_witness() -> (World, [DriveId; 3]) {
+    let mut world = with_survivors_that_go_on(5, 10, 1);
+    world.run(GRACE_S);
+    let group = world.groups().remove(0);
+    let [survivor, second, first] = Vec::from_iter(group.counted())[..] else { panic!() };
+    let witness = group.pure_standbys().next().unwrap();
+    world.servers[server(first)].up = false;
+    propose(&mut world, 0, &group, &[survivor, second], &[witness]);
+    world.run(3);
+    assert!(world.groups()[0].is_witness(witness));
+    (world, [survivor, second, witness])
+}
+
+/// The first group's survivor tries that with whichever member it has been given.
+fn goes_on_alone(world: &mut World, survivor: DriveId) -> bool {
+    world.run(20);
+    let group = world.groups().remove(0);
+    let recruit = group.members.last().unwrap().drive;
+    let standby = group.witnesses().filter(|&it| world.servers[server(it)].up && it != recruit);
+    let witnesses = Vec::from_iter(standby.chain([recruit]));
+    propose(world, 0, &group, &[survivor], &witnesses);
+    world.run(5);
+    !is_stalled(world, &world.groups()[0])
+}
+
+/// A copy and a standby could not make an ordinary failover, so nobody need testify that they have not.
+#[test]
+fn a_survivor_needs_no_third_manager_if_its_copies_went_one_after_another() {
+    let (mut world, [survivor, second, witness]) = with_a_witness();
+    lose_the_last_manager(&mut world);
+    [second, witness].into_iter().for_each(|it| world.servers[server(it)].up = false);
+    assert!(goes_on_alone(&mut world, survivor));
+}
+
+/// The managers have restarted, so only the survivor's last write shows that the group has served.
+#[test]
+fn a_write_between_two_drops_spares_a_return_from_a_power_cut_the_operator() {
+    for has_written in [false, true] {
+        let (mut world, [survivor, second, _]) = with_a_witness();
+        let group = world.groups().remove(0);
+        world.script.written_in.extend(has_written.then_some((group.id, group.config)));
+        world.servers[server(second)].up = false;
+        let stall = Stall::NoSecondCopy { survivor, missing: vec![second] };
+        world.script.primaries_say = Some(CopyState::Stalled(stall));
+        restart_managers(&mut world);
+        world.introduce_managers();
+        assert_eq!(goes_on_alone(&mut world, survivor), has_written);
     }
 }
 
@@ -120,11 +250,7 @@ fn drop_two_without_serving(do_managers_restart: bool) {
     let is_theirs = |drive: &DriveId| drive.0 >= 4 * 256;
     let group = before.iter().find(|it| it.counted().filter(is_theirs).count() == 2).unwrap();
     let primary = group.counted().find(|it| !is_theirs(it)).unwrap();
-    let counted = vec![primary, group.counted().find(is_theirs).unwrap()];
-    let (group, config, witnesses) = (group.id, group.config, Vec::new());
-    let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
-    let from = Endpoint::Shard(world.servers[primary.0 as usize / 256].id);
-    world.tell(0, from, ToManager::Propose(vec![proposal]));
+    propose(&mut world, 0, group, &[primary, group.counted().find(is_theirs).unwrap()], &[]);
     run_only(&mut world, 0..4);
     if do_managers_restart {
         for node in &mut world.managers[..2] {
@@ -141,7 +267,6 @@ fn a_survivor_that_dropped_its_copies_one_by_one_waits_too() {
 }
 
 #[test]
-#[should_panic(expected = "a group has gone on under both maps")]
-fn known_bug_managers_that_restart_in_a_split_forget_that_a_drop_never_served() {
+fn managers_that_restart_in_a_split_do_not_forget_that_a_drop_never_served() {
     drop_two_without_serving(true);
 }

@@ -1,0 +1,38 @@
+//! The drives that could be serving a group under another etcd, beyond a split in the network.
+//!
+//! Invariant: a drive stops being a rival only if the group is known to have served without it, or an
+//! operator has given it up. docs/design/old-maps.md has the argument.
+
+use holdfast_block::{DriveId, Time};
+use holdfast_map::GroupRecord;
+
+use crate::fleet::View;
+
+/// Those that the group has left behind. All who were waited for in a config that served know of the
+/// drops before it.
+pub fn left_behind(view: View, group: &GroupRecord) -> Vec<DriveId> {
+    let served_in = view.served_in(&view.map.groups[&group.id]);
+    let terms = group.past_terms.iter().filter(|term| term.until > served_in);
+    let dropped = terms.map(|term| term.drive);
+    dropped.filter(|&it| !group.awaits(it) && !view.is_written_off(it)).collect()
+}
+
+pub fn has_operators_word(group: &GroupRecord) -> bool {
+    group.open_vote || group.trusted.is_some()
+}
+
+/// Whether all of them have been heard since `since`.
+pub fn were_heard(view: View, rivals: &[DriveId], since: Option<Time>) -> bool {
+    since.is_some() && rivals.iter().all(|&it| view.last_up(it) >= since)
+}
+
+/// Whether the group could not go on without its silent drives, because some manager cannot testify. It
+/// is then better off as it is: a survivor answers reads, and the others can do without it if they return.
+pub fn would_be_held(view: View, group: &GroupRecord, managers_run_since: Option<Time>) -> bool {
+    let mut silent = left_behind(view, group);
+    silent.extend(group.awaited().filter(|&it| !view.is_written_off(it)));
+    silent.retain(|&it| !view.is_up(it));
+    group.suffices(&silent)
+        && !has_operators_word(group)
+        && !were_heard(view, &silent, managers_run_since)
+}

@@ -85,6 +85,12 @@ mod tests {
     }
 
     #[test]
+    fn two_drops_of_four_are_announced_although_two_are_left() {
+        let first = count(&count(&growing(), &[1, 2, 3, 4], 1), &[2, 3, 4], 2);
+        assert!(!first.unannounced && count(&first, &[3, 4], 2).unannounced);
+    }
+
+    #[test]
     fn a_drop_is_announced_if_the_rest_would_not_suffice_without_a_newcomer() {
         let recruited = count(&count(&growing(), &[2, 3], 1), &[2, 3, 4], 2);
         assert!(count(&recruited, &[3, 4], 2).unannounced);

@@ -59,13 +59,20 @@ fn elect(
 ) -> Electorate {
     let map = view.map;
     let voters = BTreeSet::from_iter(map.electorate.voters().map(|it| it.drive));
-    let may_return = |drive| voters.contains(&drive) && !view.is_gone(drive) && !is_overdue(drive);
+    // It takes seconds to be sure that a drive has been replaced. But losing its vote does it no harm,
+    // and until then its server's running drives have less than a whole vote.
+    let slot = |drive| (map.drives[&drive].shard.server, &map.drives[&drive].slot);
+    let up = map.drives.keys().filter(|&&it| view.is_up(it));
+    let mut filled = BTreeSet::from_iter(up.map(|&it| slot(it)));
+    filled.retain(|&(server, _)| view.fleet.twins.of(view.now, server).is_none());
+    let is_gone = |it| view.is_gone(it) || (!view.is_up(it) && filled.contains(&slot(it)));
+    let may_return = |drive| voters.contains(&drive) && !is_gone(drive) && !is_overdue(drive);
     let is_in_service = |drive| !map.is_leaving(drive) && (view.is_up(drive) || may_return(drive));
     // Its server's other drives take over the share of one that is gone.
     let running = map.drives.iter().filter(|it| view.is_up(*it.0) && !map.is_leaving(*it.0));
     let running = BTreeSet::from_iter(running.map(|it| it.1.shard.server));
     let has_heir = |drive| running.contains(&map.drives[&drive].shard.server);
-    let holds_copies = |drive| map.load(drive) > 0 && !(has_heir(drive) && view.is_gone(drive));
+    let holds_copies = |drive| map.load(drive) > 0 && !(has_heir(drive) && is_gone(drive));
     let has_vote =
         |drive| !given_up.contains(&drive) && (holds_copies(drive) || is_in_service(drive));
     let drives = map.drives.iter().filter(|(id, _)| has_vote(**id));

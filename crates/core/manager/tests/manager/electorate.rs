@@ -200,6 +200,21 @@ fn an_operator_confirms_the_map_after_a_power_cut_in_which_most_drives_were_dest
     }
 }
 
+/// Its predecessors must not keep most of its server's vote, for then one more loss leaves no quorum.
+#[test]
+fn a_drive_that_is_replaced_again_and_again_has_its_servers_whole_vote() {
+    let mut world = with_a_volume(3, 3);
+    for number in [2, 2, 2, 1] {
+        let server = &mut world.servers[number];
+        server.bays[0] = Bay::blank(DriveId(server.bays[0].drive.0 + 1));
+        server.routes.clear();
+        (0..90).for_each(|_| world.tick());
+    }
+    world.run(15);
+    let problems = world.status(0).problems;
+    assert!(problems.iter().all(|it| !it.remedy.contains("map confirm")), "{problems:#?}");
+}
+
 fn server(number: usize) -> Place {
     Place { kind: PlaceKind::Server, name: format!("server{number}") }
 }

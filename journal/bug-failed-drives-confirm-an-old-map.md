@@ -31,5 +31,11 @@ And a cluster was called healthy while its running drives were no read quorum, s
 The exception had also hidden that `map confirm` after a power cut gave up the very drives that were waiting for it, so that nobody lost a vote:
 `electorate::an_operator_confirms_the_map_after_a_power_cut_in_which_most_drives_were_destroyed`.
 
+Two more showed once a drive counted as replaced only after four seconds.
+- An operator who trusted a survivor within that time gave nothing up, and the group then waited for `map confirm`. Managers now give up a drive that the decision has overruled
+  as soon as they find it gone: `loss::a_survivor_that_is_trusted_before_a_drive_is_known_to_be_gone_goes_on`, and the planted bug `late-news-escapes-a-decision`.
+- A drive that was wiped three times in those seconds shared its server's vote with all its predecessors, so one more loss left no quorum (`snapshots`, seed 9100054). A drive now loses
+  its vote as soon as another runs in its slot: `electorate::a_drive_that_is_replaced_again_and_again_has_its_servers_whole_vote`, and `replaced-drives-share-the-vote`.
+
 **The review** ran 2,250 random walks through halves, failures and returns, restores, restarts and rebuilds, and no confirmed map lacked a command. It found the changed tests as strict
 about safety as before. Those that now need an operator are weaker about availability, which is the cost above.

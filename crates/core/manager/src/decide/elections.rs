@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId};
 
-use super::Step;
 use super::quorum::{self, Quorum, Tally};
+use super::{Step, rivals};
 use crate::Config;
 use crate::fleet::View;
 use crate::mirror::{Edit, Electorate, Key, Notices, Record, Saving, Voter};
@@ -112,4 +112,14 @@ pub fn without_gone_drives<T>(view: View, step: Step<T>) -> Step<T> {
         }
         step => step,
     }
+}
+
+/// The drives that such a decision has overruled, if they have only now been found to be gone.
+pub fn found_gone_since_a_decision(view: View) -> BTreeSet<DriveId> {
+    if view.has_quorum(Quorum::Read) {
+        return BTreeSet::new();
+    }
+    let groups = view.map.groups.values().filter(|it| rivals::has_operators_word(it));
+    let overruled = groups.flat_map(|group| &group.overruled).map(|it| it.drive);
+    overruled.filter(|&it| view.is_gone(it)).collect()
 }

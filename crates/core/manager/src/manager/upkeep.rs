@@ -114,7 +114,8 @@ impl Manager {
         if now >= self.upkeep.election_at && !self.map.groups.is_empty() {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
             batch.extend(self.plan_election(now));
-            batch.extend(elections::give_up(self.view(now), &BTreeSet::new()));
+            let gone = elections::found_gone_since_a_decision(self.view(now));
+            batch.extend(elections::give_up(self.view(now), &gone));
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
         batch.extend(self.plan_refreshes());

@@ -92,6 +92,26 @@ fn a_counted_survivor_is_trusted_and_nothing_is_given_up() {
     assert_eq!(world.groups()[0].trusted, None);
 }
 
+/// It takes a few seconds to know that a drive has been replaced, and the operator is quicker.
+#[test]
+fn a_survivor_that_is_trusted_before_a_drive_is_known_to_be_gone_goes_on() {
+    let mut world = World::healthy(3, 3, 1);
+    let survivor = world.servers[0].bays[0].drive;
+    let stall = Stall::TooFewVotes { voters: vec![survivor], outdated: vec![], missing: vec![] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.servers[1..].iter_mut().for_each(|server| server.up = false);
+    world.run(5);
+    let led = world.groups().into_iter().find(|it| it.primary == survivor).unwrap().id;
+    world.call(0, trust(&[led])).unwrap();
+
+    let server = &mut world.servers[1];
+    (server.bays[0], server.up) = (Bay::blank(DriveId(server.bays[0].drive.0 + 1)), true);
+    world.script.primaries_say = None;
+    world.run(10);
+    let group = world.groups().into_iter().find(|it| it.id == led).unwrap();
+    assert!(group.counts(world.servers[1].bays[0].drive) && !group.unannounced, "{group:?}");
+}
+
 #[test]
 fn a_drive_that_returns_with_overruled_writes_is_named_until_they_are_given_up() {
     let mut world = World::healthy(5, 5, 1);

@@ -241,6 +241,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
 - [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
+- [Two answers that a restored etcd could make untrue](bug-unsaved-orders-and-creations.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)
 - [A gateway's restart reversed a vhost-user guest's overlapping writes](bug-vhost-restart-reorders-writes.md)
 - [A visitor stayed for as long as it liked](bug-visitor-stays-until-dismissed.md)

@@ -31,7 +31,10 @@ The story still failed after that, because the rebuild took a survivor that had 
   or an operator runs `map confirm`. L4 and L6 say that it needs nobody. Two racks of fifteen include a manager's 37% of the time. We took a stall that `status` names over
   two histories. The survivor's side cannot tell this from the split, so a cure must change the other side: no drop would reach the drives until a second manager follows it.
   That is on the path of every failover, and we did not try it. The test is `known_bug_two_copies_that_fall_silent_with_a_manager_need_an_operator`.
+- The same wait meets a group that has taken no write since it dropped a dead copy, if a power cut follows and another copy stays dark. Nothing then shows that it served in between.
 - The group's record has a new field, so the formats of the map, the wire and a copy's metadata changed.
 
 **Tests.** Those in `splits.rs`, of which the first replaces the known bug's, and `testing/model/tests/splits.rs`. The planted bugs are `survivor-overlooks-a-fork`, `restarted-manager-releases-a-survivor`,
 `held-survivor-seems-to-have-served`, `both-of-two-go-on-alone`, `keeping-one-is-unannounced`, `recruit-counts-as-kept`, `only-the-last-drop-has-rivals` and `held-survivor-gets-a-member`. Tests of lone survivors now have their managers exchange testimonies, as real ones do.
+
+**The review** of the second attempt tried four counted copies, rivals in one rack, and heads from a lost history, by reading. It found no way to two histories, and the changed tests as strict as before.

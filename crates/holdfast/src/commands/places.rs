@@ -11,6 +11,8 @@ use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 use humantime::{format_duration, parse_duration};
 
+use super::status::warn_if_unsaved;
+
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Target {
@@ -94,10 +96,12 @@ impl Drain {
         let (client, place) = (Client::new(&ClusterFile::find(cluster)?), self.target.place());
         if self.cancel {
             eprintln!("No longer drained: {}.", client.undrain(&place)?);
+            warn_if_unsaved(&client);
             return Ok(());
         }
         let place = client.drain(&place)?;
         eprintln!("Draining {place}. `holdfast status` shows how far it has got.");
+        warn_if_unsaved(&client);
         if self.wait {
             await_drain(&client, &place, self.timeout)?;
         }
@@ -111,6 +115,7 @@ impl Remove {
         let place = client.drain(&self.target.place())?;
         await_drain(&client, &place, self.timeout)?;
         eprintln!("Removed {}. It can be switched off and taken away.", client.remove(&place)?);
+        warn_if_unsaved(&client);
         Ok(())
     }
 }
@@ -131,6 +136,7 @@ impl Maintenance {
                 );
             }
         }
+        warn_if_unsaved(&client);
         Ok(())
     }
 }
@@ -138,7 +144,9 @@ impl Maintenance {
 impl Balancer {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         let client = Client::new(&ClusterFile::find(cluster)?);
-        Ok(client.pause_balancer(matches!(self, Self::Pause))?)
+        client.pause_balancer(matches!(self, Self::Pause))?;
+        warn_if_unsaved(&client);
+        Ok(())
     }
 }
 

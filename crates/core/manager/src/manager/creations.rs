@@ -62,21 +62,25 @@ impl Manager {
         let entropy = batch.first().map_or(self.entropy, |call| self.token_for(call));
         let mut creation = Creation::new(self.view(now), batch.len(), &self.config, entropy);
         let mut answers = Vec::new();
-        batch.retain(|call| {
+        for call in std::mem::take(batch) {
             let Request::Create(new) = &call.request else { unreachable!("only these are queued") };
             let in_time = match self.map.volume_named(&new.name) {
                 Some(_) => Ok(()),
                 None => call.check_in_time(self.view(now), &Edit::default()),
             };
-            let token = new.token.unwrap_or(self.token_for(call));
+            let token = new.token.unwrap_or(self.token_for(&call));
             let outcome = in_time.and_then(|()| creation.add(new, token)).transpose();
-            let Some(outcome) = outcome.filter(|_| current) else { return true };
+            let Some(outcome) = outcome.filter(|_| current) else {
+                batch.push(call);
+                continue;
+            };
             let shown = outcome.map(|volume| volumes::describe(self.view(now), volume));
-            answers.push((call.id, shown.map(Response::Volume)));
-            false
-        });
+            answers.push((call, shown.map(Response::Volume)));
+        }
         let edit = creation.into_edit();
-        self.responses.extend(answers);
+        for (call, response) in answers {
+            self.answer_once_noted(now, &call, response);
+        }
         self.creations.under_way = !batch.is_empty();
         self.creations.under_way.then_some(edit)
     }

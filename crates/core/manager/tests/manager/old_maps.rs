@@ -561,6 +561,19 @@ fn no_copy_from_the_middle_of_a_command_that_succeeded_is_confirmed() {
     assert_all_refuse(&mut world, REBUILD);
 }
 
+/// That copy would not list the volume until its groups served.
+#[test]
+fn no_copy_from_the_middle_of_a_creation_that_succeeded_is_confirmed() {
+    let mut world = World::healthy(3, 3, 1);
+    let (call, old) = copy_from_the_middle(&mut world, create("db", 1 << 30, 1));
+    world.answer(call).unwrap();
+
+    (world.etcd, world.script.nobody_reports) = (old, false);
+    restart_managers(&mut world);
+    world.run(3);
+    assert_all_refuse(&mut world, REBUILD);
+}
+
 /// The guest has been moved to a new layer, and the drives that took its writes there are dark.
 #[test]
 fn a_forced_detach_keeps_a_change_that_a_guest_may_depend_on() {

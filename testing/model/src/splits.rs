@@ -143,7 +143,8 @@ impl Splits {
             }
             Step::Announce { to_a_read_quorum } => {
                 let needs_more = to_a_read_quorum || self.has_no_ties;
-                (!other.has_read_quorum && !(needs_more && other.has_write_quorum)).then_some(())?;
+                (!(other.has_read_quorum || (needs_more && other.has_write_quorum)))
+                    .then_some(())?;
                 side.has_write_quorum = true;
                 side.has_read_quorum |= needs_more;
             }

@@ -7,5 +7,4 @@ OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "flatten-called-off": "a flattening that is called off keeps its room (S8)",
-    "unsaved-detach": "a forced detach does not say that a rebuild of the map may undo it (C1, Q17)",
 }

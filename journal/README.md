@@ -126,6 +126,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A log that could not be written stopped the guests](bug-broken-log-stops-the-guests.md)
 - [A catch-up skipped a saved block](bug-catch-up-skips-a-saved-block.md)
 - [A wrong time of day stopped every guest](bug-clock-ahead-stops-the-cluster.md)
+- [A restored etcd denied a volume that had been created](bug-creation-is-answered-unnoted.md)
 - [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
@@ -245,7 +246,6 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
 - [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
-- [Two answers that a restored etcd could make untrue](bug-unsaved-orders-and-creations.md)
 - [A command that a rebuild could undo did not say so](bug-unsaved-command-does-not-say-so.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)
 - [A gateway's restart reversed a vhost-user guest's overlapping writes](bug-vhost-restart-reorders-writes.md)

@@ -11,8 +11,6 @@ use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 use humantime::{format_duration, parse_duration};
 
-use super::status::warn_if_unsaved;
-
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Target {
@@ -96,12 +94,10 @@ impl Drain {
         let (client, place) = (Client::new(&ClusterFile::find(cluster)?), self.target.place());
         if self.cancel {
             eprintln!("No longer drained: {}.", client.undrain(&place)?);
-            warn_if_unsaved(&client);
             return Ok(());
         }
         let place = client.drain(&place)?;
         eprintln!("Draining {place}. `holdfast status` shows how far it has got.");
-        warn_if_unsaved(&client);
         if self.wait {
             await_drain(&client, &place, self.timeout)?;
         }
@@ -115,7 +111,6 @@ impl Remove {
         let place = client.drain(&self.target.place())?;
         await_drain(&client, &place, self.timeout)?;
         eprintln!("Removed {}. It can be switched off and taken away.", client.remove(&place)?);
-        warn_if_unsaved(&client);
         Ok(())
     }
 }
@@ -136,7 +131,6 @@ impl Maintenance {
                 );
             }
         }
-        warn_if_unsaved(&client);
         Ok(())
     }
 }
@@ -144,9 +138,7 @@ impl Maintenance {
 impl Balancer {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         let client = Client::new(&ClusterFile::find(cluster)?);
-        client.pause_balancer(matches!(self, Self::Pause))?;
-        warn_if_unsaved(&client);
-        Ok(())
+        Ok(client.pause_balancer(matches!(self, Self::Pause))?)
     }
 }
 

@@ -26,7 +26,6 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
     let before = client.status(false)?;
     let round = client.start_scrub()?;
     eprintln!("Scrub {round} has begun.");
-    super::status::warn_if_unsaved(&client);
     if !args.wait {
         return Ok(());
     }

@@ -103,13 +103,6 @@ pub fn wait(wait: Wait, cluster: Option<&Path>) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// For the commands that succeed even while too few groups serve to save them.
-pub fn warn_if_unsaved(client: &Client) {
-    if client.status(false).is_ok_and(|it| it.notes.iter().any(|it| it == Status::UNSAVED)) {
-        eprintln!("{}", Status::UNSAVED);
-    }
-}
-
 fn ailment(status: &Status) -> Option<&String> {
     status.problems.first().filter(|_| !status.healthy).map(|problem| &problem.what)
 }

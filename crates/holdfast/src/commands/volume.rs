@@ -198,13 +198,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
                 eprintln!("Ended the exports of {name}");
                 if json { print_json(&snapshot) } else { Ok(()) }
             }
-            Err(_) => {
-                let volume = client.detach(&name, force, timeout)?;
-                if force {
-                    super::status::warn_if_unsaved(&client);
-                }
-                changed(volume, "Detached")
-            }
+            Err(_) => changed(client.detach(&name, force, timeout)?, "Detached"),
         },
         Action::Delete { name, with_snapshots, force } => {
             client.delete(&name, Deletion { with_snapshots, force }, timeout)?;

@@ -145,25 +145,6 @@ fn a_revoked_credential_stays_revoked_when_only_the_drives_remember() -> Result<
 }
 
 #[test]
-fn an_order_that_a_rebuild_could_forget_says_so() -> Result<()> {
-    let mut cluster = Cluster::up(spec())?;
-    cluster.volume("disk", "--size 1M")?;
-    let warns = |cluster: &Cluster, order| -> Result<bool> {
-        let done = shell::attempt(&mut cluster.command(order))?;
-        ensure!(done.code == Some(0), "{order}: {}", done.stderr);
-        Ok(done.stderr.contains("order them again"))
-    };
-    cluster.wait_healthy()?;
-    ensure!(!warns(&cluster, "balancer pause")?);
-    cluster.kill(&cluster.having(Role::Server)?)?;
-    for order in ["balancer resume", "scrub", "volume detach disk --force"] {
-        ensure!(warns(&cluster, order)?, "{order} does not say that it is unsaved");
-    }
-    cluster.start(&cluster.out_of_action())?;
-    cluster.finish()
-}
-
-#[test]
 fn no_snapshot_that_was_confirmed_is_lost_however_fast_they_come() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let (uri, data) = (cluster.volume("db", "--size 4M")?, noise(1, SIZE));

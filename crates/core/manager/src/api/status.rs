@@ -68,10 +68,6 @@ pub struct Status {
 }
 
 impl Status {
-    /// One of the notes. A command that does not wait to be saved repeats it.
-    pub const UNSAVED: &str = "Some changes are in effect, but have yet to be saved on the drives. If \
-        etcd is lost before their groups serve, order them again.";
-
     /// The drives that hold copies and have not finished this round of scrubbing.
     pub fn unscrubbed(&self, round: u64) -> impl Iterator<Item = &DriveStatus> {
         self.drives.iter().filter(move |drive| drive.groups > 0 && drive.scrubbed_round < round)

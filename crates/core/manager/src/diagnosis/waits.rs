@@ -14,27 +14,15 @@ use holdfast_wire::traffic::VolumeTraffic;
 
 use super::some;
 use crate::api::{DriveCondition, Status, VolumeState};
-use crate::decide::quorum::Quorum;
 use crate::decide::{affected, lookup, volumes};
 use crate::fleet::View;
-use crate::mirror::{Intent, VolumeRecord};
+use crate::mirror::VolumeRecord;
 
 /// Far longer than any failover.
 const LONG: Duration = Duration::from_secs(10);
 
 pub fn examine(view: View, status: &mut Status) {
     examine_guests(view, status);
-    // A forced detach may be riding on a change that is stuck.
-    let is_in_effect = |it: &Intent| match it.subject {
-        Subject::Volume(id) if it.is_lock() => {
-            view.map.volumes.get(&id).is_some_and(|it| it.attachment.is_none())
-        }
-        _ => !it.is_lock(),
-    };
-    let is_stuck = status.groups.not_serving > 0 || !view.has_quorum(Quorum::Read);
-    if is_stuck && view.map.intents.values().any(is_in_effect) {
-        status.notes.push(Status::UNSAVED.to_owned());
-    }
     let mut waits = BTreeMap::<_, Vec<_>>::new();
     for volume in view.map.volumes_by_name() {
         let (name, history) = (&volume.spec.name, &volume.history);

@@ -116,6 +116,7 @@ Those commands are now in `holdfast-lab`.
 Each says how the bug showed, what caused it, how it was fixed and what that cost. [The README](../README.md#known-issues) lists those that are open.
 
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
+- [A group went on in both parts of a split cluster](bug-a-group-goes-on-in-both-parts-of-a-split.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [The balancer of a large cluster moved groups in circles](bug-balancer-moves-in-circles.md)
 - [A bare name over TCP entered the next volume of that name](bug-bare-name-enters-the-next-volume.md)
@@ -125,6 +126,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A log that could not be written stopped the guests](bug-broken-log-stops-the-guests.md)
 - [A catch-up skipped a saved block](bug-catch-up-skips-a-saved-block.md)
 - [A wrong time of day stopped every guest](bug-clock-ahead-stops-the-cluster.md)
+- [A restored etcd denied a volume that had been created](bug-creation-is-answered-unnoted.md)
 - [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)

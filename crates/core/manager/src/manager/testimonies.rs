@@ -8,6 +8,7 @@
 //! has been asked since it ended, and has acted on nothing that the map lacks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{MapVersion, WriterId};
@@ -16,6 +17,9 @@ use super::Manager;
 use crate::api::Testimony;
 use crate::etcd::Revision;
 use crate::mirror::shuffle;
+
+/// Managers that run have testified long before this.
+pub const TESTIMONY_DUE: Duration = Duration::from_secs(5);
 
 /// By the other managers' positions in the cluster file. `None` if it is not known who they are.
 #[derive(Default)]
@@ -69,11 +73,29 @@ impl Manager {
     /// those can act on a fork without restarting, and then the drives must confirm that fork.
     pub(super) fn do_most_managers_follow(&self, revision: Revision, since: Time) -> bool {
         let Some(others) = &self.testimonies.0 else { return false };
-        let follows = |heard: &&Heard| {
-            let acted_on = heard.testimony.acted_on.filter(|_| heard.asked > since);
-            acted_on.is_some_and(|it| it.0 >= revision && self.is_in_map(it))
-        };
-        2 * (1 + others.values().flatten().filter(follows).count()) > 1 + others.len()
+        let followers = others.values().flatten().filter(|it| self.follows(it, revision, since));
+        2 * (1 + followers.count()) > 1 + others.len()
+    }
+
+    /// Whether all of them had.
+    pub(super) fn do_all_managers_follow(&self, revision: Revision, since: Time) -> bool {
+        let follows =
+            |it: &Option<Heard>| it.as_ref().is_some_and(|it| self.follows(it, revision, since));
+        self.testimonies.0.as_ref().is_some_and(|others| others.values().all(follows))
+    }
+
+    /// Since when all the others remember what they have acted on. `None` if one has fallen silent.
+    pub(super) fn managers_run_since(&self, now: Time) -> Option<Time> {
+        let mut others = self.testimonies.0.iter().flat_map(BTreeMap::values);
+        others.try_fold(Time::default(), |since, heard| {
+            let heard = heard.as_ref().filter(|it| now - it.asked < TESTIMONY_DUE)?;
+            Some(since.max(heard.known_since))
+        })
+    }
+
+    fn follows(&self, heard: &Heard, revision: Revision, since: Time) -> bool {
+        let acted_on = heard.testimony.acted_on.filter(|_| heard.asked > since);
+        acted_on.is_some_and(|it| it.0 >= revision && self.is_in_map(it))
     }
 
     fn is_in_map(&self, (revision, writer): (Revision, u64)) -> bool {

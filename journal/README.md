@@ -178,6 +178,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
+- [Overwrites outran a merge, and were refused](bug-overwrites-outrun-a-merge.md)
+- [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)

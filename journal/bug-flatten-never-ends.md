@@ -11,7 +11,7 @@ the clone had overwritten that block. So the snapshot could never be deleted.
 member is counted, and no drive is left to ask. The clone then gets a marker of loss, which `status` names like any lost block and a write cures.
 A flattening starts over when its gateway restarts, so a marker never replaces a block that an earlier try has copied.
 
-`volume flatten --cancel` calls a flattening off. What was copied stays, since a reader may be between the clone and its parent at any moment.
+`volume flatten --cancel` calls a flattening off.
 `status` names a flattening or a merge that cannot go on, with its cause: no gateway, a group that does not serve, a witness, a damaged block
 that an absent drive may have, or a want of room.
 
@@ -23,6 +23,6 @@ copied at that moment, and never other data.
 `a_flattening_waits_for_the_drive…` catches `flatten-gives-up-too-soon`, and `status_names_a_merge…` is for the merge. `flattening::a_marker_of_loss…`
 catches `marker-replaces-copied-block`. The simulator no longer excuses a flattening that does not end.
 
-**The cost.** A flattening that is called off gives no room back.
+**The cost.** A flattening that was called off gave no room back, which has [since been fixed](bug-cancelled-flattening-keeps-its-room.md).
 
 **The original script** said kept, and so did `flatten-takes-guests-room`, in one run each.

@@ -24,6 +24,9 @@ under the lease. With twelve, probes need not wait for each other, so a drive wh
 **Tests.** `probes::` in `replica/tests/shard` catches the planted bugs `idle-drive-is-only-read` and `probe-needs-no-lease`. Two older tests counted every write.
 `shared_device::` now leaves out those of probes. `clean_flushes_cause_no_drive_io` allows a drive one block every 200 ms, and still no barrier or FUA.
 
+**The review**, by reading, found no fault, and judged the changed tests as strict as before. It pointed out that drives which are files all wait for their file system's journal
+to be written. A stall of that now withdraws the idle ones too.
+
 **The cost.** Drive format 9. An idle drive is written 4 KiB five times a second. That is at most 1.8 GB a day, or 0.05% of one drive write a day at 3.84 TB. A drive that
 finishes reads but no write for 850 ms is now withdrawn, where it had 1.8 s. An idle drive that fails every write is now withdrawn as hung, as one that fails every read
 is. So it is rebuilt after the grace period, where the next write used to fail it for good, and it returns by itself if the errors end.

@@ -26,4 +26,5 @@ After that, none of 36 runs stayed stuck.
 
 **The cost.** One mebibyte of each drive, and one more field in an ack that is sent only while room is short (the wire format). A drive of under 32 MiB, as the simulator has, keeps no such room.
 
-**What is left.** A group that is interrupted with an object moved, and then has a witness, keeps that room until its merges go on. The drive's other merges wait meanwhile, and `status` names them.
+**What is left.** A group that is interrupted with an object moved, and then has a witness, keeps that room until its merges go on. The drive's other merges wait meanwhile, and `status` names them
+(`known_bug_a_merge_that_is_suspended…`). The object cannot be removed beside a witness, and room for every group to stop so would be a mebibyte for each.

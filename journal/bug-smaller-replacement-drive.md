@@ -17,4 +17,6 @@ catch the planted bugs `replacement-needs-no-room` and `replacement-never-gives-
 **The cost, found in review.** Room is judged by blocks, and very sparse data fills a drive sooner. A copy that seems to fit and does not can then be begun
 and given up on the same drive again and again. That was already so for drives that replace none, and has [since been fixed](bug-sparse-copy-is-begun-for-ever.md).
 
-**The original script** said kept in 1 run of 1.
+**The original script** said kept in 1 run of 1, and later broken in 1 of 3. It waits for health, and then asks once more. Asked ten times a second instead, `status` was unhealthy for a moment in
+3 runs of 10. We followed one in the logs: groups with all their copies were changing their primary. A lead was handed back just after the rebuild, or moved by the balancer ten seconds later.
+That is what `status` said, so the fault is the script's.

@@ -28,7 +28,8 @@
 
 **Tests.** `a_request_that_is_left_behind_is_a_stall_although_others_are_answered`, `a_backup_that_gets_no_answers_is_named_with_the_gateway_of_its_export` and `a_flattening_a_merge_a_scrub_and_a_delete_are_named_until_they_end`, with the planted
 bugs `request-is-left-behind-unseen` and `stalled-export-goes-unnamed`. In every profile, the simulator now fails if a guest or one of six commands has waited 13 s with no fault in force, and a manager with a current
-map does not name it (`story/waits.rs`). That catches `gateway-reports-no-stall`. Guests often wait that long there. Commands seldom do, so their half mostly guards against future bugs.
+map does not name it (`story/waits.rs`). That catches `gateway-reports-no-stall`. Guests often wait that long there. Commands seldom do, so
+`a_snapshot_that_waits_for_a_dark_gateway…` makes one wait, and there the same check catches `pending-snapshot-goes-unnamed`.
 
 **The review** asked whether a deep queue behind a volume's own rate limit would now be a critical problem. It is only a note while the volume runs at over half of that limit, and its groups
 serve (`a_long_wait_behind_a_volumes_own_limit_is_only_a_note`).

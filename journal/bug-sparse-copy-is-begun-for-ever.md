@@ -20,4 +20,5 @@ a drive full as soon as it had the copy, while reporting that it was a tenth use
 
 **The cost.** Sparse groups weigh more, so rebuilds of them stop sooner, and the balancer evens out room instead of data.
 
-**What is left.** Each entry is taken to be as large as its drive's average. A single group that takes a fifth of a drive or more, and whose entries are far larger than its neighbours', could still be misjudged.
+**What is left.** Each entry is taken to be as large as its drive's average. A single group that takes a fifth of a drive or more, and whose entries are far larger than its neighbours', is still misjudged
+(`known_bug_a_group_with_far_larger_entries…`). To mend that, each volume's row would have to count its bytes of leaf, which change whenever a neighbouring key does.

@@ -9,5 +9,4 @@ OPEN_BUGS = {
     "let-go-before-the-rot-is-seen": "a returning drive erases the last good copy of a block whose rot nobody has seen (D8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "rotten-tail": "an unsaved write that has rotted on a survivor destroys the saved block beneath (B1, D8)",
-    "flatten-called-off": "a flattening that is called off keeps its room (S8)",
 }

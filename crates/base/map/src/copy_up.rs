@@ -5,7 +5,8 @@
 //! writes nothing else and signs a [`CopyReceipt`], and managers let the parents go only for those.
 //!
 //! Invariant: a receipt passes a block only if the parents hold nothing there, or its copy is durable.
-//! Sealed layers do not change, so both kinds of proof stay true.
+//! Sealed layers do not change, so an attestation stays true. A receipt does until the copies are
+//! dropped, so it names the clone's shape when that last happened.
 
 use std::ops::Range;
 
@@ -62,6 +63,8 @@ impl Attestation {
 /// A primary's word that its group has durably copied its share of a clone's parents, up to a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReceipt {
+    /// As [`Scope::copies_since`](crate::Scope::copies_since).
+    pub since: u64,
     pub up_to: u64,
     pub tag: Tag,
 }
@@ -139,11 +142,12 @@ impl PermitKey {
     pub fn prove_copy(
         &self,
         (group, stripe): (GroupId, Stripe),
-        parents: &[Source],
+        (parents, since): (&[Source], u64),
         (extent, data): (Extent, Option<&[u8]>),
         CopyProof { attestations, receipt }: &CopyProof,
     ) -> Option<ProvenCopy> {
         let Extent { object, first, count } = extent;
+        let receipt = receipt.filter(|it| it.since == since);
         let mut attested = parents.iter().zip(attestations);
         if !attested.all(|(parent, it)| self.has_attested(parent, object.index, it))
             || receipt.is_some_and(|it| !self.has_receipted(group, object.volume, it))
@@ -179,16 +183,26 @@ impl PermitKey {
         Some(ProvenCopy { markers, copied_before, span: start..end })
     }
 
-    pub fn copy_receipt(&self, group: GroupId, clone: VolumeId, up_to: u64) -> CopyReceipt {
-        CopyReceipt { up_to, tag: self.tag("copy receipt", &(group, clone, up_to)) }
+    pub fn copy_receipt(
+        &self,
+        group: GroupId,
+        (clone, since): (VolumeId, u64),
+        up_to: u64,
+    ) -> CopyReceipt {
+        CopyReceipt { since, up_to, tag: self.tag("copy receipt", &(group, clone, since, up_to)) }
     }
 
     fn has_receipted(&self, group: GroupId, clone: VolumeId, receipt: CopyReceipt) -> bool {
-        self.has_tagged("copy receipt", &(group, clone, receipt.up_to), receipt.tag)
+        self.has_tagged("copy receipt", &(group, clone, receipt.since, receipt.up_to), receipt.tag)
     }
 
     /// The sum of the last receipts of all the clone's groups that have anything to copy.
-    pub fn all_copied(&self, clone: VolumeId, groups: &[GroupId], parents: &[Source]) -> Tag {
+    pub fn all_copied(
+        &self,
+        clone: (VolumeId, u64),
+        groups: &[GroupId],
+        parents: &[Source],
+    ) -> Tag {
         let groups = groups.iter().take(objects_to_copy(parents) as usize);
         groups.map(|&group| self.copy_receipt(group, clone, CopyReceipt::ALL).tag).sum()
     }

@@ -96,6 +96,8 @@ pub struct Backing {
     pub sources: Vec<Source>,
     /// The gateway is to copy the sources into the clone's layer 0.
     pub flatten: bool,
+    /// As [`Scope::copies_since`](crate::Scope::copies_since).
+    pub copies_since: u64,
     /// For an export: each other snapshot of the first source.
     pub baselines: Vec<Baseline>,
 }

@@ -207,11 +207,14 @@ pub enum LayerMerge {
     Merge(Layers),
     /// Nobody reads these.
     Drop(Layers),
+    /// A clone's layer 0, with what a flattening had copied when it was called off. A later one fills
+    /// that layer again, so this task holds only until further permits are ended.
+    DropCopies(Layers),
 }
 
 impl LayerMerge {
     pub fn layers(&self) -> &Layers {
-        let (Self::Merge(layers) | Self::Drop(layers)) = self;
+        let (Self::Merge(layers) | Self::Drop(layers) | Self::DropCopies(layers)) = self;
         layers
     }
 }

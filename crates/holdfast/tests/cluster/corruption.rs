@@ -287,6 +287,7 @@ fn a_flattening_waits_for_the_drive_that_has_a_block_and_can_be_called_off() -> 
         waiting.join().unwrap()
     })?;
     assert_eq!(json(&scene.cluster, "volume show vm")?["flattening"], false);
+    assert!(scene.cluster.run("status")?.contains("had copied is kept"));
     refused(&mut scene.cluster.command("snapshot delete precious@gold"), "needed by the clone")?;
     scene.data[..BLOCK].fill(7);
     save(&mut vm, &scene.data[..BLOCK])?;

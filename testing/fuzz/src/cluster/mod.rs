@@ -5,6 +5,8 @@
 #[cfg(test)]
 mod accepted_loss;
 mod etcd;
+#[cfg(test)]
+mod room;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -77,7 +79,7 @@ pub fn start_lane(now: Time, key: &ChecksumKey, gateway: GatewayInfo, entropy: u
 }
 
 impl Cluster {
-    pub fn new(etcd: Etcd) -> Self {
+    fn new(etcd: Etcd, blocks: u64) -> Self {
         let (now, key, permits) = (Time(0), ChecksumKey::new([7; 32]), permit_key());
         let shard = |index: u8| {
             let name = index.to_string();
@@ -93,14 +95,15 @@ impl Cluster {
                 managers: vec![ManagerId(0)],
                 timing: Default::default(),
                 tuning: holdfast_store::Tuning::for_drive,
+                always_overwrites_in_place: false,
                 recover: holdfast_replica::recover_in_place,
                 claims: Default::default(),
                 entropy: u64::from(index) << 32,
             };
             let mut shard = Shard::new(now, config);
-            shard.add_drive("drive".into(), DRIVE_BLOCKS, Default::default());
+            shard.add_drive("drive".into(), blocks, Default::default());
             let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
-            (id, shard, SimDrive::new(DRIVE_BLOCKS, config))
+            (id, shard, SimDrive::new(blocks, config))
         };
         let manager = holdfast_manager::Config {
             settle: Duration::ZERO,
@@ -121,7 +124,11 @@ impl Cluster {
     }
 
     pub fn healthy() -> Self {
-        let mut cluster = Self::new(Etcd { revision: 1, ..Etcd::default() });
+        Self::healthy_with_drives(DRIVE_BLOCKS)
+    }
+
+    fn healthy_with_drives(blocks: u64) -> Self {
+        let mut cluster = Self::new(Etcd { revision: 1, ..Etcd::default() }, blocks);
         let is_up = |it: &mut Self| {
             let has_gateway = it.manager.gateway_name(GatewayId::named(HONEST)).is_some();
             has_gateway && it.manager.status(it.now).healthy

@@ -187,6 +187,22 @@ fn the_right_to_write_beneath_a_seal_ends_with_the_flattening() {
     }
 }
 
+#[test]
+fn receipts_for_copies_that_have_been_dropped_prove_nothing() {
+    let mut scene = Scene::new(Intruder::new());
+    assert!([(0, 0), (0, 2), (1, 0)].into_iter().all(|place| scene.copy(place)));
+    scene.it.order(api::Request::CancelFlatten { name: "clone".into() });
+    scene.it.order(api::Request::Flatten { name: "clone".into() });
+    scene.own = scene.it.newest_permit(scene.clone);
+    scene.to_parent = scene.it.newest_permit(scene.parent.volume);
+    assert!(!scene.claim_to_be_done());
+    // Nor do they earn new ones that would pass over the first block.
+    assert!(scene.copy((0, 2)) && scene.copy((1, 0)) && !scene.claim_to_be_done());
+    assert!(scene.copy((0, 0)) && scene.copy((0, 2)) && scene.claim_to_be_done());
+    let late = scene.it.clone_to("clone@a", "late", HONEST);
+    scene.check(late);
+}
+
 /// What lay there would be in the clone's snapshots until a flattening wrote over it.
 #[test]
 fn a_new_clones_host_cannot_write_in_the_layer_that_is_kept_for_flattening() {

@@ -60,16 +60,21 @@ pub struct Auditor {
     rests_until: BTreeMap<&'static str, u64>,
 }
 
-/// Tells one write from another: where it goes, and the checksum of its first block.
-type Data = (Extent, holdfast_block::Checksum);
+/// Tells one write from another: the checksum of its last block, which covers that block's place. A
+/// primary may cut a write into runs, and choose their layers.
+type Data = holdfast_block::Checksum;
 
-/// The first sequence number that each operation was given.
+fn name_of(payload: &Payload) -> Data {
+    *payload.checksums.last().expect("a write has a block")
+}
+
+/// The first sequence number that each operation was given, and where a write went.
 #[derive(Default)]
 struct Numbered {
     epoch: Epoch,
     /// While all copies share a shard, no order crosses the network.
     is_heard_from_start: bool,
-    writes: FxHashMap<Data, u64>,
+    writes: FxHashMap<Data, (u64, Extent)>,
     fences: BTreeMap<(VolumeId, Holder), u64>,
 }
 
@@ -155,7 +160,7 @@ impl Auditor {
                     && (self.records.get(&stream.group))
                         .is_some_and(|record| record.loss_of(stream.volume).is_some());
                 if let Some(payload) = write.payload.as_ref().filter(|_| !is_dropped) {
-                    let data = (write.extent, payload.checksums[0]);
+                    let data = name_of(payload);
                     self.sent.entry(*stream).or_default().push_back((write.number, data));
                 }
                 if let Some(merge) = &write.merge {
@@ -187,9 +192,7 @@ impl Auditor {
         let sent = self.sent.entry(stream).or_default();
         let Some(position) = sent.iter().position(|(own, _)| *own == number) else { return };
         match merge.padding.merge(extent, &padded.bytes, found, merge.has_parents) {
-            Ok(merged) => {
-                sent[position].1 = (extent, Payload::checksummed(key, extent, merged).checksums[0])
-            }
+            Ok(merged) => sent[position].1 = name_of(&Payload::checksummed(key, extent, merged)),
             Err(_) => drop(sent.remove(position)),
         }
     }
@@ -205,8 +208,10 @@ impl Auditor {
                 match operation {
                     _ if numbered.epoch != epoch => {}
                     Operation::Write { extent, payload } => {
-                        let data = (*extent, payload.checksums[0]);
-                        numbered.writes.entry(data).or_insert(header.sequence);
+                        numbered
+                            .writes
+                            .entry(name_of(payload))
+                            .or_insert((header.sequence, *extent));
                     }
                     Operation::Fence { volume, fence } => {
                         numbered.fences.entry((*volume, fence.holder)).or_insert(header.sequence);
@@ -255,10 +260,11 @@ impl Auditor {
                 if let Some((_, data)) = last
                     && let Some(numbered) = numbered(epoch)
                     // No copy can hold what the primary has yet to send.
-                    && let unsent = numbered.is_heard_from_start.then_some(u64::MAX)
-                    && let Some(sequence) = numbered.writes.get(&data).copied().or(unsent)
+                    && let unsent = numbered.is_heard_from_start.then_some((u64::MAX, None))
+                    && let found = numbered.writes.get(&data).map(|&(it, extent)| (it, Some(extent)))
+                    && let Some((sequence, extent)) = found.or(unsent)
                 {
-                    let fact = Fact::Holds(epoch.at(sequence), Some(data.0));
+                    let fact = Fact::Holds(epoch.at(sequence), extent);
                     self.claim("write-durable", group, epoch, fact);
                 }
             }

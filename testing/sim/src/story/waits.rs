@@ -66,3 +66,28 @@ impl World<'_> {
         all.filter(|status| status.map_current).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Profile;
+    use crate::scenario::Scenario;
+    use crate::world::Role;
+
+    /// The nemesis ends its faults, so in a storm commands seldom wait long enough to be judged. Here the
+    /// hypervisors stay dark without its knowing.
+    #[test]
+    fn a_snapshot_that_waits_for_a_dark_gateway_is_judged_and_named() -> Result<(), Failure> {
+        let mut world = World::new(Scenario::draw(0, Some(Profile::Snapshots)), None);
+        world.boot()?;
+        world.machines_of(Role::Gateway).into_iter().for_each(|id| world.cut_power(id));
+        world.take_snapshot_of(0)?;
+        let until = world.now + LONG * 2;
+        world.insist("a snapshot does not become ready", |world| {
+            assert!(!world.confirm_snapshots()?);
+            Ok((world.now > until).then_some(()))
+        })?;
+        assert!(world.tally.count("judged", "long-wait-of-a-command") > 0);
+        Ok(())
+    }
+}

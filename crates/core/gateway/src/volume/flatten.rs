@@ -10,7 +10,7 @@ use std::sync::Arc;
 use holdfast_block::{
     BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BLOCKS, OBJECT_BYTES, ObjectKey,
 };
-use holdfast_map::{Attestation, CopyProof, objects_to_copy};
+use holdfast_map::{Attestation, CopyProof, CopyReceipt, objects_to_copy};
 use holdfast_wire::control::Parents;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
@@ -54,11 +54,16 @@ impl Volume {
         }
     }
 
+    /// Its group's latest receipt, unless those copies have since been dropped.
+    fn receipt(&self, stream: &Stream) -> Option<CopyReceipt> {
+        stream.copied.filter(|it| it.since == self.grant.backing.copies_since)
+    }
+
     /// The first object that each group has yet to give a receipt for.
     fn uncopied(&self) -> impl Iterator<Item = u32> {
         let objects = objects_to_copy(&self.grant.backing.sources);
         let next = self.streams.iter().zip(0..).map(|(stream, first)| {
-            stream.copied.map_or(first, |it| it.up_to / u64::from(OBJECT_BLOCKS))
+            self.receipt(stream).map_or(first, |it| it.up_to / u64::from(OBJECT_BLOCKS))
         });
         next.filter(move |&object| object < objects).map(|object| object as u32)
     }
@@ -82,7 +87,7 @@ impl Volume {
             let is_free = |it: &u32| under_way.iter().all(|busy| stripe_of(busy) != stripe_of(it));
             match self.uncopied().filter(|it| is_wanted && is_free(it)).min() {
                 None if under_way.is_empty() => {
-                    let receipts = self.streams.iter().filter_map(|stream| stream.copied);
+                    let receipts = self.streams.iter().filter_map(|stream| self.receipt(stream));
                     self.copied = is_wanted.then(|| receipts.map(|it| it.tag).sum());
                     (self.flattening, cx.has_news) = (None, true);
                 }
@@ -131,7 +136,7 @@ impl Volume {
         if is_damaged || self.grant.is_letting_go() || !self.grant.backing.flatten {
             return self.finish_copy(at.object.index);
         }
-        let receipt = self.streams[self.spec().stripe_of(at.object.index)].copied;
+        let receipt = self.receipt(&self.streams[self.spec().stripe_of(at.object.index)]);
         let proof = Arc::new(CopyProof { attestations, receipt });
         let offset = at.object.volume_block(0) * BLOCK_BYTES as u64;
         let request = self.outstanding.requests.begin_copy(offset);

@@ -63,7 +63,12 @@ impl Volume {
         if grant.volume.layer > old.layer && !self.outstanding.requests.is_empty() {
             cx.rare.count(Rare::LayerLeftUnderLoad);
         }
-        let scope = |it: &Grant| (it.volume.size_bytes, it.volume.layer, it.backing.flatten);
+        if grant.backing.copies_since != self.grant.backing.copies_since {
+            self.copied = None;
+        }
+        let scope = |it: &Grant| {
+            (it.volume.size_bytes, it.volume.layer, it.backing.flatten, it.backing.copies_since)
+        };
         if scope(&grant) != scope(&self.grant) {
             self.streams.iter_mut().for_each(|stream| stream.show_new_permit(cx));
         }

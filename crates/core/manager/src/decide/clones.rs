@@ -3,7 +3,7 @@
 //! Invariant: a snapshot that a clone's gateway may read, or copy from, is not deleted. The swap
 //! that makes a clone also rewrites each such snapshot's volume, so a rival delete fails its compare.
 
-use holdfast_block::{LayerId, Layers, VolumeId};
+use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::PermitKey;
 use holdfast_wire::control::Parents;
 
@@ -11,7 +11,7 @@ use super::{Step, affected, checks, layers, lookup, snapshots, volumes};
 use crate::Config;
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
 use crate::fleet::View;
-use crate::mirror::{Edit, Mirror, Record, VolumeRecord};
+use crate::mirror::{Edit, Leftovers, Mirror, Record, VolumeRecord};
 
 /// Each costs a round trip in a read that falls through, and an operation in one swap.
 const MOST_PARENTS: usize = 5;
@@ -64,6 +64,9 @@ pub fn flatten<'a>(
     let volume = lookup::volume(map, name)?;
     let mut next = volume.clone();
     next.history.flattening = !next.history.parents.is_empty();
+    if next.history.leftovers == Leftovers::Kept {
+        next.history.leftovers = Leftovers::None;
+    }
     if *layer.get_or_insert(volume.spec.layer.0.into()) == u64::from(volume.spec.layer.0) {
         checks::check_room_for_a_layer(volume)?;
         layers::absorb_writing_layer(map, &mut next);
@@ -71,8 +74,9 @@ pub fn flatten<'a>(
     Ok(layers::change(map, volume, next))
 }
 
-/// What has been copied stays, and shows just what the parents do.
-pub fn cancel_flattening<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
+/// What has been copied shows just what the parents do, so it is dropped, unless they are in trouble.
+pub fn cancel_flattening<'a>(view: View<'a>, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
+    let map = view.map;
     let volume = lookup::volume(map, name)?;
     if volume.history.copied {
         return Err(ErrorKind::Conflict.because(format!(
@@ -84,12 +88,29 @@ pub fn cancel_flattening<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a Vol
     if std::mem::take(&mut next.history.flattening) {
         next.history.end_permits_of_this_shape();
     }
+    if volume.history.may_copy() || volume.history.leftovers == Leftovers::Kept {
+        next.history.leftovers =
+            if has_sound_parents(view, volume) { Leftovers::Dropping } else { Leftovers::Kept };
+    }
     Ok(layers::change(map, volume, next))
+}
+
+/// Whether the clone can read again from its parents all that it has copied.
+fn has_sound_parents(view: View, volume: &VolumeRecord) -> bool {
+    let is_sound = |id: &GroupId| {
+        view.map.groups.get(id).is_some_and(|group| {
+            let reports = view.bay(group.primary);
+            view.is_serving(group)
+                && reports.is_some_and(|bay| bay.losses.iter().all(|loss| loss.group != *id))
+        })
+    };
+    affected::losses(view.map, volume).is_empty()
+        && volume.history.parents.iter().flat_map(|it| &it.groups).all(is_sound)
 }
 
 /// Whether a gateway's word takes the flattening a step further.
 pub fn is_news(volume: &VolumeRecord, parents: Parents) -> bool {
-    volume.history.flattening
+    volume.history.may_copy()
         && match parents {
             Parents::Needed => false,
             Parents::Copied(_) => !volume.history.copied,
@@ -101,7 +122,8 @@ pub fn is_news(volume: &VolumeRecord, parents: Parents) -> bool {
 /// any block out, the clone's snapshots would change.
 pub fn is_proven(key: &PermitKey, volume: &VolumeRecord, parents: Parents) -> bool {
     let Parents::Copied(receipts) = parents else { return true };
-    receipts == key.all_copied(volume.spec.id, &volume.spec.groups, &volume.history.parents)
+    let clone = (volume.spec.id, volume.history.copies_since);
+    receipts == key.all_copied(clone, &volume.spec.groups, &volume.history.parents)
 }
 
 /// It takes two steps, because the gateway that did the copying may since have been restarted, and

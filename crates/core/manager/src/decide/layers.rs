@@ -10,7 +10,7 @@ use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_wire::control::{LayerMerge, LayerTask};
 
 use super::Step;
-use crate::mirror::{Edit, Mirror, PendingLayerTask, Record, Saving, VolumeRecord};
+use crate::mirror::{Edit, Leftovers, Mirror, PendingLayerTask, Record, Saving, VolumeRecord};
 
 /// Every rollback leaves a gap in the layers that a volume reads, and every read names those. Beyond
 /// this many runs, the gaps whose layers have been dropped are closed.
@@ -27,6 +27,12 @@ pub fn with_tasks(old: Option<&VolumeRecord>, mut volume: VolumeRecord) -> Volum
     if volume.attachment.is_none() {
         volume.history.vacated_below = volume.spec.layer;
     }
+    // Groups give such a task up once further permits have ended, so it is given anew.
+    let least_shape = volume.history.ended.least_shape;
+    volume.history.merging.take_if(|PendingLayerTask { layer_task, .. }| {
+        matches!(layer_task.merge, Some(LayerMerge::DropCopies(_)))
+            && layer_task.ended.least_shape < least_shape
+    });
     // Until its layer is sealed, a deposed gateway can still read layers that a rollback gave up.
     let is_sealed = volume.history.sealed_below >= volume.history.vacated_below;
     let may_merge = volume.history.merging.is_none() && is_sealed;
@@ -101,6 +107,10 @@ pub fn read_only_by_the_volume(volume: &VolumeRecord) -> impl Iterator<Item = La
 /// The first merge or drop that is due among the layers beneath `sealed_below`.
 fn next_merge(volume: &VolumeRecord, sealed_below: LayerId) -> Option<LayerMerge> {
     let history = &volume.history;
+    if history.leftovers == Leftovers::Dropping {
+        assert!(!history.copied && !history.parents.is_empty(), "the clone needs its copies");
+        return Some(LayerMerge::DropCopies(Layers::up_to(LayerId(0))));
+    }
     let readers: Vec<_> =
         history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]).collect();
     // Where each reader begins or ceases to read. One sweep then finds every layer's readers.
@@ -177,6 +187,11 @@ pub fn layer_tasks_done(
         let kept = if let LayerMerge::Merge(layers) = &merge { layers.lowest() } else { None };
         let stays = |&layer: &LayerId| !merge.layers().contains(layer) || Some(layer) == kept;
         history.occupied = history.occupied.iter().filter(stays).collect();
+        if matches!(merge, LayerMerge::DropCopies(_)) {
+            // That makes any repeat of the task void, before another flattening copies anything.
+            history.end_permits_of_this_shape();
+            (history.leftovers, history.copies_since) = (Leftovers::None, history.shape);
+        }
     }
     let is_any_finished =
         volume.history.pending_tasks().count() < old.history.pending_tasks().count();

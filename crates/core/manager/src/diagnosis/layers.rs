@@ -11,7 +11,7 @@ use super::some;
 use crate::api::Status;
 use crate::decide::layers;
 use crate::fleet::View;
-use crate::mirror::VolumeRecord;
+use crate::mirror::{Leftovers, VolumeRecord};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
@@ -28,16 +28,29 @@ type Hindrance = (Cause, Vec<GroupId>);
 
 pub fn examine(view: View, status: &mut Status) {
     let mut waiting = BTreeMap::<_, (Vec<_>, BTreeSet<_>)>::new();
+    let mut keeping = Vec::new();
     for volume in view.map.volumes_by_name() {
-        let work = [
-            ("Flattening", of_flattening(view, volume)),
-            ("Freeing the space of deleted snapshots", of_merging(view, volume)),
-        ];
+        let name = &volume.spec.name;
+        let merge = match volume.history.leftovers {
+            Leftovers::Dropping => "Freeing the space of a flattening that was called off",
+            _ => "Freeing the space of deleted snapshots",
+        };
+        if volume.history.leftovers == Leftovers::Kept {
+            keeping.push(name);
+        }
+        let work = [("Flattening", of_flattening(view, volume)), (merge, of_merging(view, volume))];
         for (what, (cause, groups)) in work.into_iter().filter_map(|(what, it)| Some((what, it?))) {
             let (names, blamed) = waiting.entry((what, cause)).or_default();
-            names.push(&volume.spec.name);
+            names.push(name);
             blamed.extend(groups);
         }
+    }
+    if !keeping.is_empty() {
+        status.notes.push(format!(
+            "The flattening of {} was called off while a parent was in trouble, so what it had copied \
+             is kept. Once that is mended, `holdfast volume flatten --cancel` frees the space.",
+            some("volume", &keeping)
+        ));
     }
     for ((what, cause), (names, groups)) in waiting {
         let groups = some("group", &Vec::from_iter(groups));
@@ -72,7 +85,7 @@ pub fn examine(view: View, status: &mut Status) {
 
 fn of_flattening(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     let (history, own) = (&volume.history, &volume.spec.groups);
-    if !history.flattening {
+    if !history.may_copy() {
         return None;
     } else if volume.attachment.is_none() {
         return Some((Cause::Detached, Vec::new()));

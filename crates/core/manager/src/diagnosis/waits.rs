@@ -77,7 +77,7 @@ fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item 
     let is_locked = view.map.lock_on(Subject::Volume(volume.spec.id)).is_some();
     let of_drives = is_locked.then(|| "enough drives to save a change".to_owned());
     let history = &volume.history;
-    let of_flattening = (history.flattening && volume.attachment.is_some())
+    let of_flattening = (history.may_copy() && volume.attachment.is_some())
         .then(|| format!("{} to copy the parents, in a flattening", gateway()));
     let of_merging = (history.merging.as_ref())
         .map(|it| format!("{} to free the space of old layers", some("group", &it.groups)));

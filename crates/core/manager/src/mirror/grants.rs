@@ -92,7 +92,7 @@ impl Mirror {
             cache: CacheMode::WriteThrough,
             limits: Default::default(),
         };
-        let backing = Backing { sources, flatten: false, baselines };
+        let backing = Backing { sources, baselines, ..Backing::default() };
         let (visiting, visits) = (None, Visits::default());
         Some(Grant { volume: spec, generation: 1, releasing: false, backing, visiting, visits })
     }
@@ -113,14 +113,14 @@ fn baselines(history: &History, own: &Snapshot, mut room_bytes: usize) -> Vec<Ba
 }
 
 fn attachment(volume: &VolumeRecord) -> Grant {
-    let History { parents, flattening, copied, .. } = &volume.history;
+    let History { parents, copied, copies_since, .. } = &volume.history;
     let (sources, flatten) =
-        if *copied { (Vec::new(), false) } else { (parents.clone(), *flattening) };
+        if *copied { (Vec::new(), false) } else { (parents.clone(), volume.history.may_copy()) };
     Grant {
         volume: volume.spec.clone(),
         generation: volume.generation,
         releasing: volume.attachment.is_some_and(|attachment| attachment.releasing),
-        backing: Backing { sources, flatten, baselines: Vec::new() },
+        backing: Backing { sources, flatten, copies_since: *copies_since, baselines: Vec::new() },
         visiting: None,
         visits: volume.visits.clone(),
     }
@@ -168,7 +168,7 @@ impl VolumeRecord {
         fn granted(it: &VolumeRecord) -> impl PartialEq {
             let history = &it.history;
             let layers = (&history.snapshots, history.shape, history.sealed_below);
-            let backing = (&history.parents, history.flattening, history.copied);
+            let backing = (&history.parents, history.may_copy(), history.copied);
             (&it.spec, it.generation, it.attachment, it.visits.serial, layers, backing)
         }
         granted(self) == granted(other)

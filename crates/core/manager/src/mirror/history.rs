@@ -34,6 +34,9 @@ pub struct History {
     pub flattening: bool,
     /// Flattening has copied the parents. They are kept until no gateway can still be using them.
     pub copied: bool,
+    pub leftovers: Leftovers,
+    /// The shape in which such leftovers had last been dropped.
+    pub copies_since: u64,
     /// The tokens of the latest rollbacks.
     pub rollbacks: Vec<u64>,
     /// The accepted losses that a clone had suffered when it let go of its parents. Each is a group,
@@ -41,6 +44,17 @@ pub struct History {
     pub copied_losses: BTreeSet<(GroupId, u32)>,
     /// The accepted losses that an operator has dealt with, so that status no longer names them.
     pub dismissed_losses: BTreeSet<(GroupId, u32)>,
+}
+
+/// What a flattening had copied into layer 0 when it was called off.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leftovers {
+    #[default]
+    None,
+    /// A parent was in trouble, so they may be all that is left of some of its blocks.
+    Kept,
+    /// No flattening copies anything until every group has finished with that.
+    Dropping,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +97,11 @@ impl History {
     pub fn end_permits_of_this_shape(&mut self) {
         self.shape += 1;
         self.ended.least_shape = self.shape;
+    }
+
+    /// Whether a flattening is wanted, and may go on.
+    pub fn may_copy(&self) -> bool {
+        self.flattening && self.leftovers != Leftovers::Dropping
     }
 
     pub fn parent_ids(&self) -> impl Iterator<Item = SnapshotId> {

@@ -2,9 +2,9 @@
 //!
 //! Invariant: they allow all that the grant asks of a gateway, and as little else as they can.
 
-use holdfast_map::{GatewayId, Grant, Permit, Right, Scope, Source};
+use holdfast_map::{GatewayId, Grant, Permit, Right, Scope, Source, Unshared};
 
-use super::Mirror;
+use super::{Mirror, VolumeRecord};
 
 impl Mirror {
     pub fn permits(&self, gateway: GatewayId, grant: &Grant) -> Vec<Permit> {
@@ -33,18 +33,27 @@ impl Mirror {
         let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
         let mut permits: Vec<_> = parents
             .map(|it| {
-                to_read_parent(it, (spec.id, volume.history.shape), volume.history.flattening)
+                to_read_parent(it, (spec.id, volume.history.shape), volume.history.may_copy())
             })
             .collect();
         let (right, peers) = match grant.visiting {
             Some(owner) => (Right::Visit, vec![owner.gateway]),
             None => {
                 // A copying that began before the grant stopped asking for it may still finish.
-                let underlay_shape = volume.history.flattening.then_some(volume.history.shape);
+                let underlay_shape = volume.history.may_copy().then_some(volume.history.shape);
                 let layers = spec.below.clone().with(spec.layer);
                 let tenure = self.gateways.get(&gateway).map_or(0, |it| it.tenure().since);
                 let (size_bytes, parents) = (spec.size_bytes, volume.history.parents.clone());
-                let scope = Scope { size_bytes, layers, parents, underlay_shape, tenure };
+                let (unshared, copies_since) = (unshared(volume), volume.history.copies_since);
+                let scope = Scope {
+                    size_bytes,
+                    layers,
+                    parents,
+                    underlay_shape,
+                    copies_since,
+                    tenure,
+                    unshared,
+                };
                 let visitors = grant.visits.visitors.iter().map(|it| it.gateway);
                 (Right::Attachment { generation: grant.generation, scope }, visitors.collect())
             }
@@ -59,4 +68,12 @@ impl Mirror {
         });
         permits
     }
+}
+
+/// Layers form a tree, so a snapshot that reads one of the volume's layers reads all those beneath.
+fn unshared(VolumeRecord { spec, history, .. }: &VolumeRecord) -> Option<Unshared> {
+    let is_shared = |layer| history.snapshots.iter().rev().any(|it| it.layers.contains(layer));
+    let read = history.occupied.iter().rev().filter(|&layer| spec.below.contains(layer));
+    let lowest = read.take_while(|&layer| !is_shared(layer)).last()?;
+    Some(Unshared { top: spec.layer, shape: history.shape, lowest })
 }

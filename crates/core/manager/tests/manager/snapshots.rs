@@ -181,7 +181,7 @@ fn a_parent_is_kept_until_no_gateway_can_be_using_it() {
     let db = world.volume(0, attach("a", false));
     run(&mut world, [Request::Flatten { name: "db".into() }]);
     let parents = grants(&mut world, "a").remove(0).backing.sources;
-    let receipts = PermitKey::new([7; 32]).all_copied(db.id, &db.groups, &parents);
+    let receipts = PermitKey::new([7; 32]).all_copied((db.id, 0), &db.groups, &parents);
     report(&mut world, &db, 1, Parents::Copied(receipts));
     assert_eq!(grants(&mut world, "a")[0].backing, Default::default());
     assert_eq!(refusal(&mut world, delete("base@gold")), ErrorKind::Conflict);

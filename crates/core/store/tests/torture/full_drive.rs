@@ -2,8 +2,8 @@
 //!
 //! Invariant: whatever frees space can always be accepted, made durable and checkpointed.
 
-use holdfast_block::{Block, Content, Extent, OBJECT_BLOCKS, Payload, VolumeId};
-use holdfast_store::{Change, Refusal, Tuning};
+use holdfast_block::{Block, Content, Epoch, Extent, GroupId, OBJECT_BLOCKS, Payload, VolumeId};
+use holdfast_store::{Change, Entry, Refusal, Tuning};
 use rand::{Rng, SeedableRng};
 
 use crate::campaign::campaign;
@@ -246,4 +246,29 @@ fn the_room_that_a_group_takes_foretells_a_full_drive_however_sparse_it_is() {
         println!("{stride} apart, with {markers} markers each: {taken} blocks of {space:?}");
         assert!((94..=102).contains(&((taken + space.writable) * 100 / space.capacity)));
     }
+}
+
+/// Both groups hold only markers. Those of the first are far apart, and have long versions.
+#[test]
+#[should_panic(expected = "its size is misjudged")]
+fn known_bug_a_group_with_far_larger_entries_than_its_neighbours_is_misjudged() {
+    let mut rig = Rig::formatted(1, 1 << 14, Tuning::for_drive(1 << 14));
+    let long = Epoch { config: u32::MAX, round: u32::MAX }.at(1 << 60);
+    let groups = [(0, 50_000, 80_000, long), (1, 150_000, 1, version(1))];
+    let sizes = groups.map(|(group, markers, stride, version)| {
+        for nth in 0..markers {
+            let extent = Extent { object: object(nth * stride), first: 0, count: 1 };
+            let change = Change::Zero { extent, version };
+            rig.submit(Step::Entry(Entry { group: GroupId(group), change, head: None })).unwrap();
+            if nth % 64 == 0 {
+                rig.settle();
+            }
+        }
+        rig.store().request_checkpoint();
+        rig.settle();
+        rig.store().room_taken_by(GroupId(0))
+    });
+    // Managers plan up to 90% of a drive, and a server stops at about 98%.
+    let margin = rig.store().space().capacity * 8 / 100;
+    assert!(sizes[1] + margin >= sizes[0], "its size is misjudged: {sizes:?}");
 }

@@ -37,7 +37,12 @@ impl CopyUps {
     }
 
     /// A new receipt, if the stream's writes up to `durable` have earned one.
-    pub fn receipt(&mut self, cx: &Context, clone: VolumeId, durable: u64) -> Option<CopyReceipt> {
+    pub fn receipt(
+        &mut self,
+        cx: &Context,
+        clone: (VolumeId, u64),
+        durable: u64,
+    ) -> Option<CopyReceipt> {
         let count = self.under_way.partition_point(|&(number, _)| number <= durable);
         let (_, up_to) = self.under_way.drain(..count).next_back()?;
         Some(cx.shared.permits.copy_receipt(cx.group(), clone, up_to))

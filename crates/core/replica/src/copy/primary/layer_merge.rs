@@ -49,6 +49,10 @@ enum Step {
     Listing {
         id: u64,
     },
+    /// Until this copy has applied the last write that may have gone into the object.
+    Taking {
+        after: u64,
+    },
     Reading {
         id: u64,
         was_repaired: bool,
@@ -122,6 +126,7 @@ impl LayerMerger {
                     Some(step) => step,
                     None => return false,
                 },
+                Step::Taking { after } if *after <= sequencer.applied(cx) => self.read(cx, false),
                 Step::Repairing if !damage.is_repairing(self.pass.objects[0]) => {
                     self.read(cx, true)
                 }
@@ -144,12 +149,22 @@ impl LayerMerger {
                     cx.local.read(group, object, BlockSet::ALL, false, Purpose::LayerMerger { id });
                     Step::LookingBeneath { id, blocks: std::mem::take(blocks) }
                 }
+                Step::Pruning { .. }
+                    if matches!(self.merge, LayerMerge::DropCopies(_))
+                        && fence.least_shape > self.layer_task.ended.least_shape =>
+                {
+                    Step::Draining { until_durable: sequencer.last }
+                }
                 Step::Pruning { after }
                     if *after <= sequencer.durable && sequencer.make_room(cx, 0) =>
                 {
                     let object = self.pass.objects.pop_front().expect("it is being worked on");
-                    cx.count(Rare::ObjectPruned);
+                    let is_a_copy = matches!(self.merge, LayerMerge::DropCopies(_));
+                    cx.count(if is_a_copy { Rare::CopyDropped } else { Rare::ObjectPruned });
                     sequencer.append(cx, Operation::Prune { object }, Origin::Group);
+                    if sequencer.moving.take().is_some() {
+                        sequencer.last_moved = sequencer.last;
+                    }
                     self.slot = None;
                     let is_batched = !sequencer.last.is_multiple_of(PRUNES_AT_ONCE);
                     if is_batched {
@@ -164,13 +179,14 @@ impl LayerMerger {
     }
 
     /// `None` while guests leave no time for it.
-    fn next(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Step> {
+    fn next(&mut self, cx: &mut Context, sequencer: &mut Sequencer) -> Option<Step> {
         if !self.pass.objects.is_empty() {
-            if matches!(self.merge, LayerMerge::Drop(_)) {
+            if !matches!(self.merge, LayerMerge::Merge(_)) {
                 return Some(Step::Pruning { after: 0 });
             }
             self.slot = Some(cx.local.pace.try_merge(cx.shared.now)?);
-            return Some(self.read(cx, false));
+            sequencer.moving = Some(self.pass.objects[0]);
+            return Some(Step::Taking { after: sequencer.last_in_place });
         }
         if !self.pass.is_listed {
             let (id, group) = (cx.shared.nonce(), cx.group());
@@ -263,7 +279,7 @@ impl Pass {
         let is_concerned =
             |it: &&ObjectKey| it.volume == volume && merge.layers().contains(it.layer);
         for &object in objects.iter().filter(is_concerned) {
-            if matches!(merge, LayerMerge::Drop(_)) || Some(object.layer) == self.layer {
+            if !matches!(merge, LayerMerge::Merge(_)) || Some(object.layer) == self.layer {
                 self.objects.push_back(object);
             } else if Some(object.layer) > self.layer.or(merge.layers().lowest()) {
                 self.next_layer =

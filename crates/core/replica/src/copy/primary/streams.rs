@@ -16,6 +16,7 @@ use holdfast_wire::stream::{
 
 use super::copy_ups::CopyUps;
 use super::fences::Fences;
+use super::in_place::Placement;
 use super::need::{Beneath, Need, Survey};
 use super::padded_write;
 use super::reads::GuestRead;
@@ -81,6 +82,8 @@ pub struct Stream {
     beneath: Option<Beneath>,
     /// The same, if it is a trim and room is short.
     survey: Option<Survey>,
+    /// The same, if it has data.
+    placement: Placement,
     copy_ups: CopyUps,
     /// The group's operation that is this stream's latest write, or else `opened_after`.
     last_numbered: u64,
@@ -103,12 +106,12 @@ enum State {
 
 impl Stream {
     fn take_first(&mut self) -> Write {
-        (self.beneath, self.survey) = (None, None);
+        (self.beneath, self.survey, self.placement) = (None, None, Placement::Own);
         self.queue.pop_front().expect("the caller looked at it")
     }
 
     /// Of the first in the queue. `None` while it waits for the store.
-    fn need(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Need> {
+    fn need(&mut self, cx: &mut Context, sequencer: &Sequencer, fences: &Fences) -> Option<Need> {
         let write = self.queue.front().filter(|write| write.merge.is_none())?;
         let has_markers =
             || self.copy_ups.proven.get(&write.number).is_some_and(|it| !it.markers.is_empty());
@@ -130,6 +133,9 @@ impl Stream {
                 }
                 None
             }
+            (need @ Some(Need::Data { .. }), _) => need.filter(|_| {
+                self.placement.advance(cx, (sequencer, fences), &self.scope, write.extent)
+            }),
             (need, _) => need,
         }
     }
@@ -175,7 +181,12 @@ impl Stream {
         let Some(proof) = write.proof.take() else { return };
         let written = (write.extent, write.payload.as_ref().map(|it| &it.bytes[..]));
         let place = (self.id.group, self.stripe);
-        match cx.shared.permits.prove_copy(place, &self.scope.parents, written, &proof) {
+        match cx.shared.permits.prove_copy(
+            place,
+            (&self.scope.parents, self.scope.copies_since),
+            written,
+            &proof,
+        ) {
             Some(copy) => drop(self.copy_ups.proven.insert(write.number, copy)),
             // An earlier process has finished the flattening, and this one has only now heard.
             None if self.scope.parents.is_empty() => {}
@@ -190,8 +201,11 @@ impl Stream {
     /// stream goes on, so that a flattening which has been called off holds up no guest.
     fn has_void_copy(&self, cx: &Context, fences: &Fences) -> bool {
         let write = &self.queue[0];
-        let is_permitted =
-            || self.scope.underlay_shape >= Some(fences.get(cx, self.id.volume).least_shape);
+        let is_permitted = || {
+            let least_shape = fences.get(cx, self.id.volume).least_shape;
+            // Until the fence has got that far, a late order could still drop the copy.
+            self.scope.underlay_shape >= Some(least_shape) && least_shape >= self.scope.copies_since
+        };
         write.parent_relation == ParentRelation::CopyUp
             && !(self.copy_ups.proven.contains_key(&write.number) && is_permitted())
     }
@@ -300,6 +314,9 @@ impl Streams {
     ) {
         let Opening { lane, id, saved, .. } = opening;
         if let Some(stream) = self.streams.get_mut(&id.volume).filter(|it| it.id == id) {
+            if opening.scope.copies_since > stream.scope.copies_since {
+                stream.copy_ups = CopyUps::default();
+            }
             stream.scope.widen(&opening.scope);
         }
         let current = self.streams.get(&id.volume);
@@ -359,6 +376,7 @@ impl Streams {
             queue: VecDeque::new(),
             beneath: None,
             survey: None,
+            placement: Placement::Own,
             copy_ups: CopyUps::default(),
             last_numbered: sequencer.last,
             received: 0,
@@ -474,6 +492,19 @@ impl Streams {
         })
     }
 
+    /// False if no write asked for that read.
+    pub fn handle_placements_read(
+        &mut self,
+        id: u64,
+        blocks: &[Block],
+        found_in: &[LayerId],
+    ) -> bool {
+        self.turns.iter().any(|volume| {
+            let stream = self.streams.get_mut(volume);
+            stream.is_some_and(|it| it.placement.handle_answer(id, blocks, found_in))
+        })
+    }
+
     fn take_turns(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &Fences) {
         // Volumes that have had to pass since the last write went out.
         let mut passed = 0;
@@ -485,7 +516,7 @@ impl Streams {
             if stream.queue.is_empty() {
                 continue;
             }
-            let Some(need) = stream.need(cx, sequencer) else {
+            let Some(need) = stream.need(cx, sequencer, fences) else {
                 self.turns.push_back(volume);
                 passed += 1;
                 continue;
@@ -545,7 +576,8 @@ impl Streams {
         }
         for volume in self.to_report.drain(..) {
             let stream = self.streams.get_mut(&volume).expect("it has a stream");
-            if let Some(receipt) = stream.copy_ups.receipt(cx, volume, stream.progress.durable) {
+            let clone = (volume, stream.scope.copies_since);
+            if let Some(receipt) = stream.copy_ups.receipt(cx, clone, stream.progress.durable) {
                 stream.reply(cx, Reply::Copied(receipt));
             }
             let crowded = cx.shared.crowd.surrounds(cx.now(), volume);
@@ -605,6 +637,7 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
 }
 
 fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
+    let placement = std::mem::take(&mut stream.placement);
     let write = stream.take_first();
     let blocks = window_cost(&write);
     need.charge_to_reserve(cx, sequencer, &write);
@@ -615,7 +648,7 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
     assert!(stream.state == State::Open, "only a stream that is fenced in may write");
     assert_eq!(extent.object.volume, stream.id.volume, "a stream writes only its own volume");
     let operation = match (payload, need) {
-        (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
+        (Some(payload), Need::Data { .. }) => placement.split(cx, sequencer, extent, payload),
         (None, Need::LossMarkers { blocks }) => {
             cx.count(Rare::LossCopiedUp);
             markers.retain(|&(index, _)| blocks.contains(index));

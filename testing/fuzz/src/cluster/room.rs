@@ -1,0 +1,294 @@
+//! The room that overwrites and flattenings take, with honest nodes and messages that are held back.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use holdfast_block::BLOCK_BYTES;
+use holdfast_gateway::{self as guest, Answer, ClientId, GuestId, Origin};
+use holdfast_manager::api::{NewClone, VolumeInfo};
+use holdfast_wire::control::{FromManager, LayerMerge, LayerTask, Parents, ToManager};
+use holdfast_wire::peer::{Body, Operation, Order};
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+const GUEST: ClientId = ClientId(1);
+/// More than half of a drive.
+const DB_BYTES: usize = 16 * MIB;
+
+type Tasks = Vec<(holdfast_block::GroupId, LayerTask)>;
+
+impl Cluster {
+    fn wait(&mut self) {
+        self.run_until(Duration::from_secs(5), |_| false);
+    }
+
+    fn order(&mut self, request: Request) {
+        self.call(request).expect("the operator is obeyed");
+        self.wait();
+    }
+
+    fn volume_of(&mut self, name: &str, bytes: usize) -> VolumeId {
+        let volume = self.create(name, HONEST);
+        self.order(Request::Resize { name: name.into(), size_bytes: bytes as u64 });
+        volume
+    }
+
+    fn snapshot(&mut self, name: &str) {
+        let snapshot = name.parse().unwrap();
+        self.order(Request::CreateSnapshot { snapshot, token: None, unix_time: 0 });
+    }
+
+    fn delete_snapshot(&mut self, name: &str) {
+        self.order(Request::DeleteSnapshot { snapshot: name.parse().unwrap(), id: None });
+    }
+
+    fn clone_of(&mut self, snapshot: &str, name: &str) -> VolumeId {
+        let clone = NewClone { name: name.into(), cache: Default::default(), token: None };
+        self.order(Request::Clone { snapshot: snapshot.parse().unwrap(), clone });
+        let how = Attach { gateway: Some(HONEST.into()), ..Attach::default() };
+        self.order(Request::Attach { name: name.into(), how });
+        self.show(name).id
+    }
+
+    fn show(&mut self, name: &str) -> VolumeInfo {
+        match self.call(Request::Show { name: name.into() }) {
+            Ok(Response::Volume(volume)) => volume,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn submit(&mut self, volume: VolumeId, request: guest::Request) {
+        self.lane.disconnect(GUEST);
+        self.lane.connect(GUEST, volume, Origin::Local(GuestId(1))).expect("it is attached");
+        self.lane.submit(self.now, GUEST, 0, request);
+    }
+
+    fn answer(&mut self) -> Result<Answer, guest::Error> {
+        let mut answer = None;
+        self.run_until(Duration::from_secs(30), |it| {
+            answer = it.lane.poll_completion();
+            answer.is_some()
+        });
+        answer.expect("every request is answered").result
+    }
+
+    fn write(&mut self, volume: VolumeId, offset: usize, data: &[u8]) {
+        for (at, data) in (offset..).step_by(MIB / 4).zip(data.chunks(MIB / 4)) {
+            self.submit(volume, writing(at, data));
+            assert_eq!(self.answer().err(), None, "an overwrite is refused at {at}");
+        }
+    }
+
+    fn expect(&mut self, volume: VolumeId, data: &[u8]) {
+        for (offset, data) in (0..).step_by(MIB).zip(data.chunks(MIB)) {
+            self.submit(volume, guest::Request::Read { offset, length: data.len() as u32 });
+            assert!(self.answer() == Ok(Answer::Data(data.to_vec().into())), "at {offset}");
+        }
+    }
+
+    fn used_blocks(&self) -> u64 {
+        self.shards[0].1.store(Bay(0)).expect("it is open").space().used
+    }
+
+    fn change_tasks(&mut self, mut change: impl FnMut(&mut Tasks) + 'static) {
+        self.tamper = Box::new(move |_, mut outgoing| {
+            if let Message::FromManager(FromManager::Orders(orders)) = &mut outgoing.message {
+                change(&mut orders.layer_tasks);
+            }
+            Some(outgoing)
+        });
+    }
+
+    /// A snapshot that is kept has 1s in the first mebibyte. One that is gone had 2s everywhere. No
+    /// merge begins from now on.
+    fn after_a_backup() -> (Self, VolumeId) {
+        let mut it = Self::healthy();
+        let db = it.volume_of("db", DB_BYTES);
+        it.write(db, 0, &[1; MIB]);
+        it.snapshot("db@kept");
+        it.write(db, MIB, &vec![2; DB_BYTES - MIB]);
+        it.snapshot("db@backup");
+        it.delete_snapshot("db@backup");
+        it.change_tasks(|tasks| tasks.retain(|(_, it)| it.merge.is_none()));
+        (it, db)
+    }
+}
+
+fn writing(offset: usize, data: &[u8]) -> guest::Request {
+    guest::Request::Write { offset: offset as u64, data: data.to_vec().into(), fua: true }
+}
+
+#[test]
+fn overwrites_take_no_more_room_once_a_drive_lacks_headroom_and_change_no_snapshot() {
+    let (mut it, db) = Cluster::after_a_backup();
+    // So each later write meets blocks of two layers.
+    (0..DB_BYTES).step_by(MIB / 8).for_each(|at| it.write(db, at + BLOCK_BYTES, &[3; BLOCK_BYTES]));
+    let mut data: Vec<_> = (0..DB_BYTES).map(|at| (at / BLOCK_BYTES) as u8).collect();
+    it.write(db, MIB, &data[MIB..]);
+    it.write(db, 0, &data[..8 * BLOCK_BYTES]);
+    let kept = it.clone_of("db@kept", "kept");
+    it.expect(kept, &[1; MIB]);
+    data[8 * BLOCK_BYTES..MIB].fill(1);
+    (1..8).for_each(|at| data[at * MIB / 8 + BLOCK_BYTES..][..BLOCK_BYTES].fill(3));
+    it.expect(db, &data);
+
+    it.snapshot("db@later");
+    it.write(db, DB_BYTES - BLOCK_BYTES, &[4; BLOCK_BYTES]);
+    let later = it.clone_of("db@later", "later");
+    it.expect(later, &data);
+}
+
+/// The merge has copied the object down, and waits until that is saved before it removes it.
+#[test]
+fn an_overwrite_stays_out_of_an_object_that_is_being_merged() {
+    let (mut it, db) = Cluster::after_a_backup();
+    let mut data = [vec![1; MIB], vec![3; DB_BYTES - MIB]].concat();
+    it.write(db, MIB, &data[MIB..]);
+    it.order(Request::Flatten { name: "db".into() });
+
+    let held = Rc::new(RefCell::new((None, Vec::new())));
+    let shared = held.clone();
+    it.tamper = Box::new(move |from, outgoing| {
+        let (moved, held) = &mut *shared.borrow_mut();
+        let Message::Peer(envelope) = &outgoing.message else { return Some(outgoing) };
+        if let Body::Order { order: Order::Append { operation, .. }, .. } = &envelope.body
+            && let Operation::Set { object, blocks } = operation
+            && object.volume == db
+        {
+            moved.get_or_insert(object.volume_block(blocks[0].0) as usize * BLOCK_BYTES);
+        }
+        if moved.is_none() {
+            return Some(outgoing);
+        }
+        held.push((from, outgoing));
+        None
+    });
+    assert!(it.run_until(Duration::from_secs(5), |_| held.borrow().0.is_some()), "no merge");
+    let offset = held.borrow().0.expect("checked above");
+    data[offset..][..BLOCK_BYTES].fill(4);
+    it.submit(db, writing(offset, &[4; BLOCK_BYTES]));
+    it.run_until(Duration::ZERO, |_| false);
+    it.tamper = Box::new(|_, outgoing| Some(outgoing));
+    it.in_transit.extend(held.take().1);
+    assert_eq!(it.answer().err(), None);
+    it.wait();
+    assert!(!it.show("db").merging);
+    it.expect(db, &data);
+}
+
+/// It had copied everything, but the manager had not heard of that.
+#[test]
+fn a_flattening_that_is_called_off_gives_its_room_back_and_the_next_one_copies_it_all_again() {
+    let (mut it, mut data) = (Cluster::healthy(), vec![1; 4 * MIB]);
+    let image = it.volume_of("image", data.len());
+    it.write(image, 0, &data);
+    it.snapshot("image@gold");
+    let vm = it.clone_of("image@gold", "vm");
+    data[MIB..][..BLOCK_BYTES].fill(2);
+    it.write(vm, MIB, &[2; BLOCK_BYTES]);
+    let before = it.used_blocks();
+
+    let drops = Rc::new(RefCell::new(Tasks::new()));
+    let seen = drops.clone();
+    it.tamper = Box::new(move |_, mut outgoing| {
+        match &mut outgoing.message {
+            Message::ToManager(ToManager::LaneReport(report)) => {
+                report.volumes.iter_mut().for_each(|it| it.parents = Parents::Needed);
+            }
+            Message::FromManager(FromManager::Orders(orders)) => {
+                let tasks = orders.layer_tasks.iter().cloned();
+                let is_drop = |it: &LayerTask| matches!(it.merge, Some(LayerMerge::DropCopies(_)));
+                seen.borrow_mut().extend(tasks.filter(|(_, it)| is_drop(it)));
+            }
+            _ => {}
+        }
+        Some(outgoing)
+    });
+    it.order(Request::Flatten { name: "vm".into() });
+    assert!(it.used_blocks() >= before + 1024);
+    it.call(Request::CancelFlatten { name: "vm".into() }).unwrap();
+    assert!(it.run_until(Duration::from_secs(5), |_| !drops.borrow().is_empty()));
+    let late = drops.take()[0].1.clone();
+
+    // The groups do not yet hear that the task is void. Then they are given it again and again.
+    let shape = late.shape;
+    it.change_tasks(move |tasks| tasks.retain(|(_, it)| it.shape <= shape));
+    it.wait();
+    assert!(it.used_blocks() <= before + 8, "its room stays taken");
+    it.expect(vm, &data);
+    it.order(Request::Flatten { name: "vm".into() });
+    let groups = it.show("vm").groups;
+    for is_void in [false, true] {
+        let repeats: Tasks = groups.iter().map(|&group| (group, late.clone())).collect();
+        it.change_tasks(move |tasks| {
+            tasks.retain(|(_, it)| is_void || it.shape <= shape);
+            tasks.extend(repeats.clone());
+        });
+        it.wait();
+    }
+    assert!(it.show("vm").parents.is_empty(), "the flattening does not end");
+    it.expect(vm, &data);
+}
+
+/// One group's epoch ends when it has moved an object and not removed it. It then merges nothing, as if it
+/// had a witness. The other group's merge would end with the room that this object takes.
+#[test]
+#[should_panic(expected = "the other group's merge waits")]
+fn known_bug_a_merge_that_is_suspended_keeps_a_full_drives_room_from_others() {
+    let mut it = Cluster::healthy_with_drives(16_384);
+    let db = it.volume_of("db", 2 * MIB);
+    for (name, bytes) in [("db@a", BLOCK_BYTES), ("db@b", 2 * MIB)] {
+        it.write(db, 0, &vec![1; bytes]);
+        it.snapshot(name);
+    }
+    let hog = it.volume_of("hog", 64 * MIB);
+    for offset in (0..64 * MIB).step_by(MIB / 16) {
+        it.submit(hog, writing(offset, &[2; MIB / 16]));
+        it.answer().ok();
+    }
+    let [suspended, other] = it.show("db").groups[..] else { panic!("it has two groups") };
+
+    let has_moved = Rc::new(std::cell::Cell::new(false));
+    let seen = has_moved.clone();
+    it.tamper = Box::new(move |_, mut outgoing| {
+        match &mut outgoing.message {
+            Message::FromManager(FromManager::Orders(orders)) => {
+                orders.layer_tasks.retain(|(group, it)| it.merge.is_none() || *group == suspended);
+            }
+            Message::Peer(envelope) if envelope.group == suspended => match &envelope.body {
+                Body::Order { order: Order::Append { operation, .. }, .. } => {
+                    let is_last = |(index, _): &(u16, _)| *index == 255;
+                    seen.update(|it| it || matches!(operation, Operation::Set { blocks, .. } if blocks.iter().any(is_last)));
+                }
+                _ if seen.get() => return None,
+                _ => {}
+            },
+            _ => {}
+        }
+        Some(outgoing)
+    });
+    it.delete_snapshot("db@a");
+    assert!(has_moved.get(), "no merge begins");
+
+    let has_ended = Rc::new(std::cell::Cell::new(false));
+    let seen = has_ended.clone();
+    it.tamper = Box::new(move |_, mut outgoing| {
+        match &mut outgoing.message {
+            Message::FromManager(FromManager::Orders(orders)) => {
+                orders.layer_tasks.retain(|(group, _)| *group == other);
+            }
+            Message::ToManager(ToManager::LayerTaskDone { group, layer_task }) => {
+                seen.update(|it| it || (*group == other && layer_task.merge.is_some()));
+            }
+            _ => {}
+        }
+        Some(outgoing)
+    });
+    it.run_until(Duration::from_secs(60), |_| has_ended.get());
+    let ends_meanwhile = has_ended.get();
+    it.change_tasks(|_| {});
+    it.wait();
+    assert!(!it.show("db").merging, "it is stuck for good");
+    assert!(ends_meanwhile, "the other group's merge waits");
+}

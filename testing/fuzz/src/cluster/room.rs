@@ -252,19 +252,19 @@ fn known_bug_a_merge_that_is_suspended_keeps_a_full_drives_room_from_others() {
     let has_moved = Rc::new(std::cell::Cell::new(false));
     let seen = has_moved.clone();
     it.tamper = Box::new(move |_, mut outgoing| {
-        match &mut outgoing.message {
-            Message::FromManager(FromManager::Orders(orders)) => {
-                orders.layer_tasks.retain(|(group, it)| it.merge.is_none() || *group == suspended);
-            }
-            Message::Peer(envelope) if envelope.group == suspended => match &envelope.body {
-                Body::Order { order: Order::Append { operation, .. }, .. } => {
-                    let is_last = |(index, _): &(u16, _)| *index == 255;
-                    seen.update(|it| it || matches!(operation, Operation::Set { blocks, .. } if blocks.iter().any(is_last)));
-                }
-                _ if seen.get() => return None,
-                _ => {}
-            },
-            _ => {}
+        if let Message::FromManager(FromManager::Orders(orders)) = &mut outgoing.message {
+            let may_merge = |group| group == suspended && !seen.get();
+            orders.layer_tasks.retain(|(group, it)| it.merge.is_none() || may_merge(*group));
+        }
+        // Without the object's last blocks the followers end the epoch, and then catch up.
+        if let Message::Peer(envelope) = &outgoing.message
+            && let Body::Order { order: Order::Append { operation, .. }, .. } = &envelope.body
+            && let Operation::Set { object, blocks } = operation
+            && object.volume == db
+            && blocks.iter().any(|(index, _)| *index == 255)
+        {
+            seen.set(true);
+            return None;
         }
         Some(outgoing)
     });

@@ -8,4 +8,5 @@ OPEN_BUGS = {
     "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
     "let-go-before-the-rot-is-seen": "a returning drive erases the last good copy of a block whose rot nobody has seen (D8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
+    "unsaved-detach": "a forced detach does not say that a rebuild of the map may undo it (C1, Q17)",
 }

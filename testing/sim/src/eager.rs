@@ -135,12 +135,12 @@ impl World<'_> {
     }
 
     fn judge_advice_to_overwrite(&mut self, status: &Status, problem: &Problem) {
-        if !problem.remedy.contains("Write there again") {
+        if !problem.remedy.to_lowercase().contains("write there again") {
             return;
         }
         self.tally.add("judged", "advice-to-overwrite", 1);
         let remains = Remains::of(self);
-        for (drive, (_, object, index, _)) in self.needless_losses(&remains) {
+        for (drive, write @ (_, object, index, _)) in self.needless_losses(&remains) {
             let offset = object.volume_block(index) * holdfast_checker::BLOCK;
             let names = self.disks.iter().filter(|it| it.info.id == object.volume);
             let is_named = names.map(|it| &it.info.name).any(|name| {
@@ -150,7 +150,7 @@ impl World<'_> {
                         .iter()
                         .any(|it| (&it.volume, it.offset_bytes) == (name, offset))
             });
-            if is_named {
+            if is_named && !remains.has_lost_a_block_above(write) {
                 let details = format!("{drive} has offset {offset}: {problem}");
                 return self.fail("status says to overwrite a block that a drive holds", details);
             }

@@ -51,6 +51,17 @@ impl Remains {
         opened.map(|it| it.store.identity().drive).collect()
     }
 
+    /// Whether a higher layer has a block in the same place that is intact on no drive.
+    pub fn has_lost_a_block_above(&self, (group, object, index, _): Write) -> bool {
+        let intact: BTreeSet<_> = self.writes(is_intact).into_iter().map(|it| it.1).collect();
+        self.writes(|content| *content == Content::Lost).into_iter().any(|(_, lost)| {
+            let place = ObjectKey { layer: object.layer, ..lost.1 };
+            (lost.0, place, lost.2) == (group, object, index)
+                && lost.1.layer > object.layer
+                && !intact.contains(&lost)
+        })
+    }
+
     /// An old image can bring back a copy that was rightly erased before there was any loss.
     fn is_revived(&self, drive: DriveId, group: GroupId) -> bool {
         let relies = |it: &GroupRecord| it.member(drive).is_some() || it.is_witness(drive);

@@ -1,6 +1,7 @@
 //! Blocks that are damaged.
 //!
-//! Invariant: nobody is told to overwrite a block while some drive may still have it.
+//! Invariant: nobody is told to overwrite a block while some drive may still have it, or if a newer one
+//! may lie above it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,7 +35,7 @@ pub fn examine(view: View, status: &mut Status) {
         if unasked.is_empty() {
             status.critical(
                 format!("Volume {volume} has no good copy of the 4K at {at}."),
-                "Reading there gives an error. Write there again, from a backup if you have one.",
+                advice_to_rewrite(view, volume),
             );
         } else if missed.is_empty() {
             status.critical(
@@ -67,6 +68,17 @@ pub fn examine(view: View, status: &mut Status) {
             "Leave the data alone. They are repaired from the other copies once the drive's groups \
              serve with it again, as after its maintenance.",
         );
+    }
+}
+
+/// A copy knows which of its blocks are lost, but not whether the volume still reads them.
+fn advice_to_rewrite(view: View, volume: &str) -> &'static str {
+    match view.map.volume_named(volume).is_some_and(|it| it.spec.below.is_empty()) {
+        true => "Reading there gives an error. Write there again, from a backup if you have one.",
+        false => {
+            "That may be an old block, which only a snapshot still reads. So read there, and leave it \
+             alone unless that gives an error. If it does, write there again, from a backup if you have one."
+        }
     }
 }
 

@@ -54,6 +54,25 @@ fn nobody_is_told_to_overwrite_a_block_that_a_running_drive_has_not_been_asked_f
     assert_says(&world.status(0), "has no good copy");
 }
 
+/// The guest has written there since, and reads that well.
+#[test]
+fn nobody_is_told_to_overwrite_a_block_that_may_be_lost_only_in_a_snapshot() {
+    let mut world = World::healthy(4, 8, 1);
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    let holder = world.servers[1].bays[0].drive;
+    let group = world.groups().into_iter().find(|it| it.counts(holder)).unwrap().id;
+    world.servers[1].bays[0].losses.push(Loss { group, volume, block: 3 });
+    let is_unconditional = |world: &mut World| {
+        world.run(3);
+        let status = world.status(0);
+        assert_says(&status, "has no good copy");
+        status.problems.iter().any(|it| it.remedy.contains("Write there again"))
+    };
+    assert!(is_unconditional(&mut world));
+    world.call(0, crate::snapshots::take("db@old")).unwrap();
+    assert!(!is_unconditional(&mut world), "good data is to be replaced from a backup");
+}
+
 #[test]
 fn an_old_copy_is_given_up_by_its_removal_and_not_by_a_drain() {
     let (mut world, drive) = missing_a_block();

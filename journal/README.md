@@ -172,6 +172,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
 - [A drive that was let go while dark erased the last good copy of a block](bug-let-go-drive-erases-the-last-copy.md)
+- [A surplus copy was erased before anybody had seen that the others had rotted](bug-copy-is-erased-before-the-rot-is-seen.md)
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
@@ -246,6 +247,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
 - [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
+- [A command that a rebuild could undo did not say so](bug-unsaved-command-does-not-say-so.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)
 - [A gateway's restart reversed a vhost-user guest's overlapping writes](bug-vhost-restart-reorders-writes.md)
 - [A visitor stayed for as long as it liked](bug-visitor-stays-until-dismissed.md)

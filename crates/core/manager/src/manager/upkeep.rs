@@ -114,7 +114,8 @@ impl Manager {
         if now >= self.upkeep.election_at && !self.map.groups.is_empty() {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
             batch.extend(self.plan_election(now));
-            batch.extend(elections::give_up(self.view(now), &BTreeSet::new()));
+            let gone = elections::found_gone_since_a_decision(self.view(now));
+            batch.extend(elections::give_up(self.view(now), &gone));
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
         batch.extend(self.plan_refreshes());
@@ -127,7 +128,8 @@ impl Manager {
 
     fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (mut batch, mut shared) = (Vec::new(), rebuild::Batch::new(view));
+        let (mut batch, mut shared) =
+            (Vec::new(), rebuild::Batch::new(view, self.managers_run_since(now)));
         if now < self.upkeep.review_at {
             return batch;
         }

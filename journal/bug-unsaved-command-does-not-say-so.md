@@ -14,3 +14,5 @@ Q17 allows that only if the command says so. The independent check's story is `u
 **The cost.** None. The change itself can still be lost, since nothing but etcd is there to hold it.
 
 **Tests.** `map_rebuild::a_command_that_a_rebuild_could_undo_says_so`. The planted bug is `unsaved-change-is-not-mentioned`.
+
+**The review** read the case of a forced detach that rides on a stuck change, and found nothing.

@@ -38,8 +38,7 @@ has the same steps. A witness that is slow with it is replaced, as a late copy i
 - A drive has one record of its delta. If it is replaced and named again, it forgets the earlier stretch until it has widened the new one, and so has the witness in between.
   That has [since been fixed](bug-witness-forgets-its-earlier-delta.md).
 - Writes that a group saved with no witness at all, or whose only witness is destroyed too, are on no drive. No design can save those.
-- A copy that goes dark with an unsaved write has lost the block beneath (`known_bug_the_block_beneath_a_cut_off_write_dies_with_the_other_copies`). That needs an undo log
-  in the store, which we have not tried.
+- A copy that goes dark with an unsaved write had lost the block beneath. That has [since been fixed](bug-block-beneath-a-cut-off-write.md).
 
 **Rerun.** The outside check's story `two-dead-drives-and-a-new-witness` passed in 1 run of 1, and the three older scripts about two dead drives each said kept in 1 of 1. The fleet of 300
 servers has not been run again.

@@ -28,7 +28,7 @@ activates again in every attempt, so none ever did, and the group waited for an 
 | Go on with a new kind of marker, for a write that no guest can have read | The block beneath can be believed only from two copies, so the first to return could not catch up until the second had. Every copy would have to take it at one point in the order of writes. And the survivor would have to overwrite a block whose read error may pass. |
 | End the wait after the grace period | A copy that returned later would be overwritten as before. |
 
-**Tests.** `testing/model/src/tails.rs` fails without any one of four rules. The simulator's `story/tails.rs` plays the three cases, and one in which the other copies are
+**Tests.** `testing/model/src/tails.rs` fails without any one of four rules. The simulator's profile `tails` plays the three cases, and one in which the other copies are
 destroyed. The planted bugs are `tail-is-not-checked`, `copies-are-dropped-before-the-tail`, `damaged-survivor-goes-on`, `grace-gives-a-tail-up` and `dropped-copy-seconds-no-fallback`.
 The test that showed the bug insisted that the survivor goes on, which is now the bug, so its replacement waits as long and then lets the others return. The unit test of a
 recruit that becomes a witness now has that recruit answer first.

@@ -7,6 +7,5 @@ OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
     "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
     "let-go-before-the-rot-is-seen": "a returning drive erases the last good copy of a block whose rot nobody has seen (D8)",
-    "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
     "flatten-called-off": "a flattening that is called off keeps its room (S8)",
 }

@@ -7,7 +7,7 @@
 //! answer are one step, taken at any later time or never, which covers delay, loss and silence.
 //! A message from a process that has since died needs no step of its own, because it could as well
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
-//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`] and [`quorums`] to models of their own.
+//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`] and [`quorums`] to models of their own.
 
 pub mod catch_up;
 pub mod erasure;
@@ -19,6 +19,7 @@ mod rules;
 mod state;
 mod steps;
 pub mod tails;
+pub mod undo;
 pub mod witnesses;
 mod writing;
 

@@ -100,6 +100,20 @@ impl Opened {
         }
     }
 
+    /// The drive's image, once its store can no longer take back any of the group's changes.
+    pub fn settled(mut self, group: GroupId) -> Result<Image, String> {
+        self.store.settle(group, Version::MAX);
+        let ticket = self.store.set_starts(self.store.starts()).map_err(|it| it.to_string())?;
+        while !self.store.durable().covers(ticket) {
+            while let Some(request) = self.store.poll_io(self.now) {
+                self.drive.submit(self.now, request);
+            }
+            let done = blocking::wait(&mut self.drive, &mut self.now).ok_or("it has failed")?;
+            self.store.handle_completion(self.now, done);
+        }
+        Ok(self.drive.image().clone())
+    }
+
     pub fn blocks_read(&self) -> u64 {
         self.drive.counters().blocks_read
     }

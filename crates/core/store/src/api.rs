@@ -8,6 +8,7 @@ use holdfast_block::{
     Payload, Version, VolumeId,
 };
 use holdfast_drive::{DriveError, SyncMethod};
+use serde::{Deserialize, Serialize};
 
 /// Whose drive this is. Fixed by the format.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +58,16 @@ pub enum Change {
     },
     /// Removes the group's objects, metadata and head.
     DropGroup,
+}
+
+/// What comes with a change that may yet be taken back.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unsettled {
+    /// The group's earlier changes are settled up to here.
+    pub settled: Version,
+    /// Given if the blocks that it covers may lack the writes after this one. It is then taken back only
+    /// for a caller that wants none of those.
+    pub complete_through: Option<Version>,
 }
 
 pub const MAX_METADATA_BYTES: usize = 96;

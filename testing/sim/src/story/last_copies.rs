@@ -200,7 +200,7 @@ impl<'a> World<'a> {
         self.cut_hypervisors();
         self.go_on_alone([a, b, c])?;
         self.undo_after(millis(1), wall);
-        self.excuse_writes_beyond(a, [b, b])?;
+        self.settle_writes_beyond(a, b)?;
         self.read_everything();
         self.await_answers()?;
         self.list_as_harmed(a, self.drive_in(a).expect("its server runs"));

@@ -200,7 +200,7 @@ impl<'a> World<'a> {
     }
 
     /// A dead guest's last writes reached both old copies and not the survivor, and the next guest
-    /// reads what they would have replaced. Those blocks may fail to read, but must never change.
+    /// reads what they would have replaced. Those blocks must never change.
     fn old_copies_have_a_tail(&mut self, _: Cast) -> Result<(), Failure> {
         let [b, a, c] = self.copies();
         let wall = self.build_wall(&[b], &[a], (true, false));
@@ -211,28 +211,30 @@ impl<'a> World<'a> {
         self.cut_hypervisors();
         self.go_on_alone([a, b, c])?;
         self.undo_after(millis(1), wall);
-        self.excuse_writes_beyond(a, [b, c])?;
         self.read_everything();
         self.await_answers()?;
         self.lose_survivor(a, &[b, c])
     }
 
-    /// Excuses the blocks in which both old copies differ from the survivor.
-    pub(super) fn excuse_writes_beyond(
+    /// Has the old copy forget what lies beneath its last writes, as a drive that is short of room does.
+    /// Excuses the blocks in which it differs from the survivor.
+    pub(super) fn settle_writes_beyond(
         &mut self,
         survivor: usize,
-        [b, c]: [usize; 2],
+        old_copy: usize,
     ) -> Result<(), Failure> {
         let group = self.first_group().id;
+        let settled = Opened::new(&self.slots[old_copy].drive).and_then(|it| it.settled(group));
+        let image = settled.map_err(|error| self.failure("a drive cannot be opened", error))?;
+        self.slots[old_copy].drive.restore(image);
         let contents = |slot: usize| {
             let read = Opened::new(&self.slots[slot].drive).and_then(|mut it| it.contents(group));
             read.map_err(|error| self.failure("a drive cannot be opened", error))
         };
-        let (truth, b, c) = (contents(survivor)?, contents(b)?, contents(c)?);
-        let differs =
-            |place: &&_| truth.get(*place) != b.get(*place) && truth.get(*place) != c.get(*place);
+        let (truth, old) = (contents(survivor)?, contents(old_copy)?);
+        let differs = |place: &&_| truth.get(*place) != old.get(*place);
         let blocks =
-            b.keys().filter(differs).map(|&(it, index)| (it.volume, it.volume_block(index)));
+            old.keys().filter(differs).map(|&(it, index)| (it.volume, it.volume_block(index)));
         self.excuses.note_overwritten(blocks);
         Ok(())
     }

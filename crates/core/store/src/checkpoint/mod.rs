@@ -80,6 +80,8 @@ impl Checkpoint {
         let folder = Folder::new(state);
         let index = &mut state.index;
         assert!(index.frozen.objects.is_empty(), "the last checkpoint left changes unfolded");
+        let free_rows = state.superblock.layout.max_metadata.saturating_sub(index.metadata.count());
+        let tails = index.cut_tails(free_rows);
         index.frozen = std::mem::take(&mut index.active);
         let mut superblock = state.superblock.clone();
         superblock.generation += 1;
@@ -88,7 +90,7 @@ impl Checkpoint {
         Self {
             phase: Phase::Settle,
             cut,
-            metadata: index.metadata.cut(),
+            metadata: index.metadata.cut(&tails),
             volumes: index.volumes.cut(),
             empty_volumes: Vec::new(),
             superblock,

@@ -17,7 +17,7 @@ use serde::Serialize;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("writing to memory cannot fail");
 }
 

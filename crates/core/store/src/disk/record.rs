@@ -10,12 +10,33 @@ use smallvec::SmallVec;
 
 use super::entry::growth_bytes;
 use super::slot::{Marker, Slot};
-use crate::MAX_METADATA_BYTES;
+use crate::{MAX_METADATA_BYTES, Unsettled};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
-    Entry { group: GroupId, head: Option<Version>, action: Action },
+    Entry {
+        group: GroupId,
+        head: Option<Version>,
+        action: Action,
+    },
     Starts(u64),
+    /// An entry that joins its group's tail.
+    Unsettled {
+        group: GroupId,
+        head: Option<Version>,
+        action: Action,
+        terms: Unsettled,
+    },
+    Settle {
+        group: GroupId,
+        through: Version,
+    },
+    TakeBack {
+        group: GroupId,
+        object: ObjectKey,
+        block: u8,
+        after: Version,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,14 +93,19 @@ impl Record {
         super::append(self, frame);
     }
 
+    pub fn action(&self) -> Option<&Action> {
+        match self {
+            Self::Entry { action, .. } | Self::Unsettled { action, .. } => Some(action),
+            Self::Starts(_) | Self::Settle { .. } | Self::TakeBack { .. } => None,
+        }
+    }
+
     /// The records of a frame, if all are well-formed.
     pub fn decode_all(mut frame: &[u8]) -> Option<Vec<Self>> {
         let mut records = Vec::new();
         while !frame.is_empty() {
             let (record, rest) = postcard::take_from_bytes::<Self>(frame).ok()?;
-            if let Self::Entry { action, .. } = &record
-                && !action.is_well_formed()
-            {
+            if record.action().is_some_and(|action| !action.is_well_formed()) {
                 return None;
             }
             records.push(record);

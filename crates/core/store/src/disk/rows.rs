@@ -103,14 +103,22 @@ impl Row for VolumeRow {
     }
 }
 
-/// The group and name of a value. A group's head is kept as the value without a name.
-pub type MetadataKey = (GroupId, Option<u64>);
+pub type MetadataKey = (GroupId, Name);
+
+/// Which of a group's rows it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Name {
+    Head,
+    Value(u64),
+    /// One of the parts into which its tail is cut.
+    Tail(u64),
+}
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct MetadataRow {
     group: U32,
-    named: u8,
+    kind: u8,
     name: U64,
     length: u8,
     value: [u8; MAX_METADATA_BYTES],
@@ -118,10 +126,15 @@ pub struct MetadataRow {
 
 impl MetadataRow {
     pub fn new((group, name): MetadataKey, value: &[u8]) -> Self {
+        let (kind, name) = match name {
+            Name::Head => (0, 0),
+            Name::Value(name) => (1, name),
+            Name::Tail(part) => (2, part),
+        };
         let mut row = Self {
             group: group.0.into(),
-            named: name.is_some().into(),
-            name: name.unwrap_or(0).into(),
+            kind,
+            name: name.into(),
             length: value.len() as u8,
             value: [0; _],
         };
@@ -134,7 +147,7 @@ impl MetadataRow {
     }
 
     pub fn of_head(group: GroupId, head: Version) -> Self {
-        Self::new((group, None), DiskVersion::new(head).as_bytes())
+        Self::new((group, Name::Head), DiskVersion::new(head).as_bytes())
     }
 
     pub fn head(&self) -> Version {
@@ -146,6 +159,11 @@ impl Row for MetadataRow {
     type Key = MetadataKey;
 
     fn key(&self) -> MetadataKey {
-        (GroupId(self.group.get()), (self.named != 0).then_some(self.name.get()))
+        let name = match self.kind {
+            0 => Name::Head,
+            1 => Name::Value(self.name.get()),
+            _ => Name::Tail(self.name.get()),
+        };
+        (GroupId(self.group.get()), name)
     }
 }

@@ -1,7 +1,8 @@
 //! Each group's head and named values.
 //!
 //! Invariant: `groups` is the present, and `saved` is the cut of the newest checkpoint. A group
-//! with neither a head nor a value has no entry.
+//! with neither a head nor a value has no entry. Tails are saved in the rows that are free at the cut,
+//! so they take none from the caller.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -9,7 +10,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use holdfast_block::{GroupId, Version};
 
-use crate::disk::rows::{MetadataKey, MetadataRow, Row};
+use crate::MAX_METADATA_BYTES;
+use crate::disk::rows::{MetadataKey, MetadataRow, Name, Row};
 use crate::pages::Table;
 
 #[derive(Default)]
@@ -24,21 +26,34 @@ pub struct Metadata {
     count: u64,
     /// What differs between the present and `saved`.
     changed: BTreeSet<MetadataKey>,
+    /// The rows of `saved` that hold tails.
+    tail_rows: Vec<MetadataKey>,
     pub saved: Table<MetadataRow>,
 }
 
 impl Metadata {
     pub fn new(saved: Table<MetadataRow>) -> Self {
         let mut groups = BTreeMap::<GroupId, Group>::new();
+        let mut tail_rows = Vec::new();
         for row in saved.iter() {
-            let (group, name) = row.key();
-            let group = groups.entry(group).or_default();
-            match name {
-                Some(name) => _ = group.values.insert(name, row.value()),
-                None => group.head = row.head(),
+            match row.key() {
+                (id, Name::Head) => groups.entry(id).or_default().head = row.head(),
+                (id, Name::Value(name)) => {
+                    groups.entry(id).or_default().values.insert(name, row.value());
+                }
+                key @ (_, Name::Tail(_)) => tail_rows.push(key),
             }
         }
-        Self { groups, count: saved.len(), changed: BTreeSet::new(), saved }
+        let count = saved.len() - tail_rows.len() as u64;
+        Self { groups, count, changed: BTreeSet::new(), tail_rows, saved }
+    }
+
+    pub fn saved_tails(&self) -> BTreeMap<GroupId, Vec<u8>> {
+        let mut tails = BTreeMap::<_, Vec<u8>>::new();
+        for row in self.tail_rows.iter().filter_map(|&key| self.saved.get(key)) {
+            tails.entry(row.key().0).or_default().extend(row.value());
+        }
+        tails
     }
 
     pub fn count(&self) -> u64 {
@@ -72,12 +87,12 @@ impl Metadata {
     }
 
     pub fn set_head(&mut self, group: GroupId, head: Version) {
-        self.changed.insert((group, None));
+        self.changed.insert((group, Name::Head));
         self.edit(group, |group| group.head = head);
     }
 
     pub fn set(&mut self, group: GroupId, name: u64, value: Option<&[u8]>) {
-        self.changed.insert((group, Some(name)));
+        self.changed.insert((group, Name::Value(name)));
         self.edit(group, |group| match value {
             // A copy, so that a value does not keep a whole network buffer alive.
             Some(value) => _ = group.values.insert(name, Bytes::copy_from_slice(value)),
@@ -87,17 +102,26 @@ impl Metadata {
 
     pub fn drop_group(&mut self, group: GroupId) {
         let names = self.groups.get(&group).into_iter().flat_map(|group| group.values.keys());
-        self.changed.extend(names.map(|name| Some(*name)).chain([None]).map(|name| (group, name)));
+        let names = names.map(|&name| Name::Value(name)).chain([Name::Head]);
+        self.changed.extend(names.map(|name| (group, name)));
         self.edit(group, |group| *group = Group::default());
     }
 
     /// The rows that would make `saved` equal the present, in the order to apply them backwards:
     /// removals last, so that the table never outgrows its limit on the way.
-    pub fn cut(&mut self) -> Vec<(MetadataKey, Option<MetadataRow>)> {
+    pub fn cut(&mut self, tails: &[(GroupId, Vec<u8>)]) -> Vec<(MetadataKey, Option<MetadataRow>)> {
+        let mut parts = BTreeMap::new();
+        for (group, bytes) in tails {
+            let numbered = (0..).zip(bytes.chunks(MAX_METADATA_BYTES));
+            parts.extend(numbered.map(|(number, part)| ((*group, Name::Tail(number)), part)));
+        }
+        self.changed.extend(self.tail_rows.drain(..).chain(parts.keys().copied()));
+        self.tail_rows.extend(parts.keys());
         let changed = std::mem::take(&mut self.changed).into_iter();
         let row = |key @ (group, name): MetadataKey| match name {
-            Some(name) => self.value(group, name).map(|value| MetadataRow::new(key, value)),
-            None => Some(self.head(group))
+            Name::Value(name) => self.value(group, name).map(|value| MetadataRow::new(key, value)),
+            Name::Tail(_) => parts.get(&key).map(|part| MetadataRow::new(key, part)),
+            Name::Head => Some(self.head(group))
                 .filter(|head| *head != Version::ZERO)
                 .map(|head| MetadataRow::of_head(group, head)),
         };

@@ -1,11 +1,12 @@
 //! What the store holds.
 //!
-//! Invariant: the present state is the tree, under the frozen overlay, under the active one. Only
+//! Invariant: the present state is the tree, under the frozen overlay, under the active one, under the tails. Only
 //! the running checkpoint changes the tree, and only by moving the frozen overlay into it, so when
-//! that is empty the tree is an exact cut of the journal. Applying a change never reads the tree.
+//! that is empty the tree is, with the saved tails, an exact cut of the journal. Applying a change never reads the tree.
 
 mod metadata;
 mod overlay;
+mod tails;
 mod volumes;
 
 use std::collections::BTreeSet;
@@ -13,14 +14,15 @@ use std::collections::BTreeSet;
 use holdfast_block::{BlockSet, Extent, GroupId, Layers, ObjectKey, Version};
 pub use metadata::Metadata;
 pub use overlay::Overlay;
-use smallvec::SmallVec;
+pub use tails::{Pending, Tails};
 pub use volumes::Volumes;
 
-use crate::disk::entry::{Entry, ObjectId, Prefix};
+use crate::disk::entry::{Entry, ObjectId, Prefix, growth_bytes};
 use crate::disk::node::Tree;
 use crate::disk::record::{Action, Record};
 use crate::disk::slot::{Marker, Slot};
 use crate::tree::{Lookup, entries};
+use crate::{MAX_METADATA_BYTES, Unsettled};
 
 pub struct Index {
     /// Its nodes are all on the drive, though not durable until the running checkpoint is.
@@ -29,6 +31,7 @@ pub struct Index {
     pub frozen: Overlay,
     /// Everything since the newest checkpoint's cut.
     pub active: Overlay,
+    pub tails: Tails,
     pub volumes: Volumes,
     pub metadata: Metadata,
     pub starts: u64,
@@ -38,32 +41,99 @@ pub struct Index {
 
 impl Index {
     pub fn apply(&mut self, record: &Record) {
-        let (group, head, action) = match record {
-            Record::Entry { group, head, action } => (*group, *head, action),
-            Record::Starts(starts) => return self.starts = *starts,
-        };
+        match *record {
+            Record::Entry { group, head, ref action } => self.act(group, head, action, None),
+            Record::Starts(starts) => self.starts = starts,
+            Record::Unsettled { group, head, ref action, terms } => {
+                self.tails.settle(group, terms.settled, &mut self.active);
+                self.act(group, head, action, Some(terms));
+            }
+            Record::Settle { group, through } => self.settle(group, through),
+            Record::TakeBack { group, object, block, after } => {
+                let Some(object) = self.id(group, object) else { return };
+                let blocks = BlockSet::range(block.into()..u16::from(block) + 1);
+                // It may divide a run of markers.
+                self.active.growth_bytes += growth_bytes(blocks, 0, 0);
+                self.tails.remove((group, object), blocks, Some(after), &mut self.active);
+            }
+        }
+    }
+
+    fn settle(&mut self, group: GroupId, through: Version) {
+        self.object_changes += 1;
+        self.tails.settle(group, through, &mut self.active);
+    }
+
+    /// The tails, as a checkpoint saves them. One that does not fit into `rows` is settled instead.
+    pub fn cut_tails(&mut self, mut rows: u64) -> Vec<(GroupId, Vec<u8>)> {
+        let mut saved = Vec::new();
+        for group in self.tails.groups() {
+            let bytes = self.tails.encode(group);
+            match rows.checked_sub(bytes.len().div_ceil(MAX_METADATA_BYTES) as u64) {
+                Some(left) => {
+                    rows = left;
+                    saved.push((group, bytes));
+                }
+                None => self.settle(group, Version::MAX),
+            }
+        }
+        self.tails.note_cut();
+        saved
+    }
+
+    pub fn settle_all(&mut self) {
+        self.tails.groups().into_iter().for_each(|group| self.settle(group, Version::MAX));
+    }
+
+    /// With `unsettled`, a write, a trim or a restore joins the group's tail.
+    fn act(
+        &mut self,
+        group: GroupId,
+        head: Option<Version>,
+        action: &Action,
+        unsettled: Option<Unsettled>,
+    ) {
         self.object_changes += u64::from(!matches!(action, Action::Metadata { .. }));
-        self.active.growth_bytes += action.growth_bytes();
         match action {
             Action::Restore { blocks, .. } if blocks.is_empty() => {}
-            Action::Write { extent: Extent { object, .. }, .. }
-            | Action::Restore { object, .. } => self.set_slots(group, *object, action),
-            Action::Zero { extent, version } => {
-                let object = self.id_or_new(group, extent.object);
-                let (first, last) = (extent.first as u8, (extent.indices().end - 1) as u8);
-                let slot = Slot::marked(Marker::Zero, *version);
-                self.active.insert(&[Entry { object, first, last, slot }]);
+            Action::Write { extent: Extent { object: key, .. }, .. }
+            | Action::Zero { extent: Extent { object: key, .. }, .. }
+            | Action::Restore { object: key, .. } => {
+                let object = self.id_or_new(group, *key);
+                let (entries, growth_bytes) = (entries_of(object, action), action.growth_bytes());
+                if let Some(Unsettled { complete_through, .. }) = unsettled {
+                    let newest = || entries.iter().map(|it| it.slot.version).max();
+                    let (volume, version) = (key.volume, head.or_else(newest).unwrap_or_default());
+                    let change = Pending {
+                        volume,
+                        object,
+                        version,
+                        complete_through,
+                        entries,
+                        growth_bytes,
+                    };
+                    self.tails.push(group, change);
+                } else {
+                    self.active.growth_bytes += growth_bytes;
+                    self.replace(group, object, &entries);
+                }
             }
             Action::Erase { object } => {
-                let whole = |object| Entry { object, first: 0, last: u8::MAX, slot: Slot::ABSENT };
-                self.active.insert(self.id(group, *object).map(whole).as_slice());
+                if let Some(object) = self.id(group, *object) {
+                    let whole = Entry { object, first: 0, last: u8::MAX, slot: Slot::ABSENT };
+                    self.replace(group, object, &[whole]);
+                }
             }
-            Action::Delete { volume } => self.volumes.delete(group, *volume),
+            Action::Delete { volume } => {
+                self.tails.delete(group, Some(*volume), &mut self.active);
+                self.volumes.delete(group, *volume);
+            }
             Action::Metadata { name, value } => {
                 self.metadata.set(group, *name, value.as_deref());
                 self.active.weight += 1;
             }
             Action::DropGroup => {
+                self.tails.delete(group, None, &mut self.active);
                 self.volumes.drop_group(group);
                 self.metadata.drop_group(group);
             }
@@ -73,14 +143,30 @@ impl Index {
         }
     }
 
+    /// For good, so the tail has nothing left to say of those blocks.
+    fn replace(&mut self, group: GroupId, object: ObjectId, entries: &[Entry]) {
+        let blocks = entries.iter().fold(BlockSet::EMPTY, |all, it| all.union(it.blocks()));
+        self.tails.remove((group, object), blocks, None, &mut self.active);
+        self.active.insert(entries);
+    }
+
     /// `None` if the group holds nothing of the object's volume.
     pub fn id(&self, group: GroupId, object: ObjectKey) -> Option<ObjectId> {
         self.volumes.prefix(group, object.volume).map(|prefix| id_under(prefix, object))
     }
 
     /// Starts a lookup of the blocks as they are now, in the object's layer and in `others`.
-    pub fn look_up(&self, object: ObjectId, others: &Layers, blocks: BlockSet) -> Lookup {
+    pub fn look_up(
+        &self,
+        group: GroupId,
+        object: ObjectId,
+        others: &Layers,
+        blocks: BlockSet,
+    ) -> Lookup {
         let mut lookup = Lookup::new(object, others, blocks, self.tree.root);
+        for change in self.tails.of(group).rev().filter(|it| it.object.place() == object.place()) {
+            lookup.take_in(&change.entries);
+        }
         for overlay in [&self.active, &self.frozen] {
             overlay
                 .objects
@@ -90,15 +176,20 @@ impl Index {
         lookup
     }
 
-    /// The first of `objects` with an entry newer than `version` in either overlay.
+    /// The first of `objects` with an entry newer than `version` in either overlay, or in the group's tail.
     pub fn first_newer_in_overlays(
         &self,
+        group: GroupId,
         mut objects: std::ops::Range<ObjectId>,
         version: Version,
     ) -> Option<ObjectId> {
         let end = objects.end;
-        let is_newer =
-            |entries: &SmallVec<[Entry; 1]>| entries.iter().any(|it| it.slot.version > version);
+        let is_newer = |entries: &[Entry]| entries.iter().any(|it| it.slot.version > version);
+        for change in self.tails.of(group) {
+            if objects.contains(&change.object) && is_newer(&change.entries) {
+                objects.end = change.object;
+            }
+        }
         for overlay in [&self.active, &self.frozen] {
             let first = overlay.objects.range(objects.clone()).find(|(_, it)| is_newer(it));
             objects.end = first.map_or(objects.end, |(object, _)| *object);
@@ -121,22 +212,25 @@ impl Index {
     pub fn has_changes_under(&self, prefix: Prefix) -> bool {
         let keys = prefix.keys();
         self.active.objects.range(keys.start.object..keys.end.object).next().is_some()
+            || self.tails.may_name(prefix)
     }
 
     fn id_or_new(&mut self, group: GroupId, object: ObjectKey) -> ObjectId {
         id_under(self.volumes.prefix_or_new(group, object.volume), object)
     }
+}
 
-    fn set_slots(&mut self, group: GroupId, object: ObjectKey, action: &Action) {
-        let (object, mut newer) = (self.id_or_new(group, object), Vec::new());
-        action.for_each_slot(|_, index, slot| {
-            entries::push(
-                &mut newer,
-                Entry { object, first: index as u8, last: index as u8, slot },
-            );
-        });
-        self.active.insert(&newer);
+/// Those that a write, a trim or a restore makes.
+fn entries_of(object: ObjectId, action: &Action) -> Vec<Entry> {
+    if let Action::Zero { extent, version } = action {
+        let (first, last) = (extent.first as u8, (extent.indices().end - 1) as u8);
+        return vec![Entry { object, first, last, slot: Slot::marked(Marker::Zero, *version) }];
     }
+    let mut made = Vec::new();
+    action.for_each_slot(|_, index, slot| {
+        entries::push(&mut made, Entry { object, first: index as u8, last: index as u8, slot });
+    });
+    made
 }
 
 pub fn id_under(prefix: Prefix, object: ObjectKey) -> ObjectId {

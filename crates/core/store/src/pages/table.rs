@@ -185,7 +185,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::disk::rows::MetadataRow;
+    use crate::disk::rows::{MetadataRow, Name};
 
     #[test]
     fn any_history_fits_the_region_and_the_dirty_pages_tell_all_of_it() {
@@ -198,7 +198,7 @@ mod tests {
             let start = random.random_range(0..KEYS);
             let (stride, adding) = (random.random_range(1..4), round % 5 < 3);
             for step in 0..random.random_range(1..900) {
-                let key = (GroupId(0), Some((start + step * stride) % KEYS));
+                let key = (GroupId(0), Name::Value((start + step * stride) % KEYS));
                 if adding == random.random_bool(0.95) {
                     table.put(MetadataRow::new(key, b"value"));
                     model.insert(key);

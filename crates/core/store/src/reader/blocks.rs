@@ -36,7 +36,7 @@ pub fn start(state: &mut State, read: Read, below: &Layers) {
     let Some(object) = state.index.id(read.group, read.object) else {
         return load(state, read, era, read.blocks.iter().map(|index| (index, None)));
     };
-    let lookup = state.index.look_up(object, below, read.blocks);
+    let lookup = state.index.look_up(read.group, object, below, read.blocks);
     locate(state, Locating { read, era, lookup, awaited: Awaited::default() });
 }
 

@@ -77,7 +77,9 @@ impl Listing {
             }
             let saved = first_newer(index.tree.root.as_slice(), &keys, newer_than, &node_at)?;
             let before_saved = keys.start.object..saved.unwrap_or(keys.end.object);
-            if let Some(id) = index.first_newer_in_overlays(before_saved, newer_than).or(saved) {
+            if let Some(id) =
+                index.first_newer_in_overlays(group, before_saved, newer_than).or(saved)
+            {
                 return Ok(Some((volume, id)));
             }
         }
@@ -87,7 +89,8 @@ impl Listing {
     /// Copies compare lists of their objects to find those that were pruned, so one whose entries
     /// are all hidden by tombstones must not be listed.
     fn exists(&self, state: &State, object: ObjectId) -> Result<bool, Box<Missing>> {
-        let mut lookup = state.index.look_up(object, &Layers::default(), BlockSet::ALL);
+        let mut lookup =
+            state.index.look_up(self.list.group, object, &Layers::default(), BlockSet::ALL);
         let missing = lookup.advance(|node| self.awaited.node(&state.pager, node));
         match lookup.has_found_any() {
             false if !missing.is_empty() => Err(Box::new(missing)),

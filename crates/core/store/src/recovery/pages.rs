@@ -10,7 +10,7 @@ use super::Need;
 use crate::disk::layout::WORDS_PER_PAGE;
 use crate::disk::rows::{MetadataRow, VolumeRow};
 use crate::disk::superblock::Superblock;
-use crate::index::{Index, Metadata, Overlay, Volumes};
+use crate::index::{Index, Metadata, Overlay, Tails, Volumes};
 use crate::io::{Expect, Fetched, Want};
 use crate::pages::{PageTree, Table};
 use crate::space::{Allocator, BitmapChanges};
@@ -102,16 +102,18 @@ impl PageLoader {
         if self.metadata.len() > layout.max_metadata || !self.metadata.is_well_formed() {
             return Err(malformed(METADATA));
         }
-        let space = Allocator::new(layout, self.bitmap, self.changes);
-        let index = Index {
+        let mut space = Allocator::new(layout, self.bitmap, self.changes);
+        let mut index = Index {
             tree: self.superblock.index,
             frozen: Overlay::default(),
             active: Overlay::default(),
+            tails: Tails::default(),
             volumes,
             metadata: Metadata::new(self.metadata),
             starts: self.superblock.starts,
             object_changes: 0,
         };
+        load_tails(&mut index, &mut space).ok_or_else(|| malformed(METADATA))?;
         let loaded = Loaded {
             index,
             space,
@@ -166,4 +168,20 @@ impl PageLoader {
             format!("page {page}, of {}", kind.map_or("the pages' checksums", |(_, name)| name));
         Failure::Metadata { what }.into()
     }
+}
+
+/// The saved bitmap does not have their data, so that is held again, as it is for the journal's records.
+fn load_tails(index: &mut Index, space: &mut Allocator) -> Option<()> {
+    for (group, bytes) in index.metadata.saved_tails() {
+        for change in Tails::decode(&bytes)? {
+            let mut addresses = change.entries.iter().filter_map(|entry| entry.slot.address());
+            let is_sound = index.id(group, change.key()) == Some(change.object)
+                && addresses.all(|address| space.allocate_at(address));
+            if !is_sound {
+                return None;
+            }
+            index.tails.push(group, change);
+        }
+    }
+    Some(())
 }

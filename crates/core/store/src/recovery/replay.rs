@@ -272,12 +272,13 @@ impl Replay {
         let Loaded { index, space, needs_checkpoint, .. } = &mut self.loaded;
         let mut is_sound = true;
         for record in &frame.records {
-            match record {
-                Record::Starts(_) if frame.first < session_start => continue,
-                Record::Starts(_) => {}
-                Record::Entry { action, .. } => action.for_each_slot(|_, _, slot| {
+            if matches!(record, Record::Starts(_)) && frame.first < session_start {
+                continue;
+            }
+            if let Some(action) = record.action() {
+                action.for_each_slot(|_, _, slot| {
                     is_sound &= slot.address().is_none_or(|address| space.allocate_at(address));
-                }),
+                });
             }
             index.apply(record);
             *needs_checkpoint = true;
@@ -303,7 +304,7 @@ fn is_torn(data: &Fetched) -> bool {
 fn data_of(frame: &Frame) -> Vec<Want> {
     let mut wants = Vec::new();
     for record in &frame.records {
-        if let Record::Entry { action, .. } = record {
+        if let Some(action) = record.action() {
             action.for_each_slot(|object, index, slot| {
                 wants.extend(Want::data(object, index, slot));
             });

@@ -14,9 +14,15 @@ use crate::disk::entry::growth_bytes;
 use crate::disk::record::{Action, Record, Restored, Run, Runs};
 use crate::disk::slot::Marker;
 use crate::space::{LONG_BLOCKS, Stream};
-use crate::{Change, Entry, MAX_METADATA_BYTES, Refusal, Stats, Ticket};
+use crate::{Change, Entry, MAX_METADATA_BYTES, Refusal, Stats, Ticket, Unsettled};
 
-pub fn admit(state: &mut State, room: &mut Room, entry: Entry) -> Result<Ticket, Refusal> {
+/// With `terms`, the change joins its group's tail.
+pub fn admit(
+    state: &mut State,
+    room: &mut Room,
+    entry: Entry,
+    terms: Option<Unsettled>,
+) -> Result<Ticket, Refusal> {
     let Entry { group, change, head } = entry;
     if !is_valid(&state.identity.key, &change) {
         return Err(Refusal::Invalid);
@@ -34,7 +40,11 @@ pub fn admit(state: &mut State, room: &mut Room, entry: Entry) -> Result<Ticket,
         room.volumes_left -= new_volumes;
         state.io.stats.guest_blocks += cost.data_blocks;
     }
-    let record = Record::Entry { group, head, action: place(state, change) };
+    let action = place(state, change);
+    let record = match terms {
+        Some(terms) => Record::Unsettled { group, head, action, terms },
+        None => Record::Entry { group, head, action },
+    };
     state.index.apply(&record);
     Ok(state.journal.append(&record))
 }
@@ -81,7 +91,7 @@ fn cost_of(change: &Change) -> Option<(ObjectKey, Cost)> {
 fn frees_data(state: &State, group: GroupId, change: &Change) -> bool {
     let Change::Zero { extent, .. } = change else { return false };
     let Some(object) = state.index.id(group, extent.object) else { return false };
-    let mut lookup = state.index.look_up(object, &Layers::default(), extent.blocks());
+    let mut lookup = state.index.look_up(group, object, &Layers::default(), extent.blocks());
     lookup.advance(|node| state.pager.cached(node).map(AsRef::as_ref));
     lookup.slots().any(|(_, found)| found.is_some_and(|(_, slot)| slot.address().is_some()))
 }

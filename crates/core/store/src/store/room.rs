@@ -107,5 +107,6 @@ pub fn most_nodes(state: &State) -> u64 {
 fn most_leaf_bytes(state: &State) -> u64 {
     let (index, first_leaf) = (&state.index, state.superblock.layout.node_size.half_leaf_bytes());
     let buffered = index.tree.totals.buffered * MAX_GROWTH_BYTES as u64;
-    index.tree.totals.leaf_bytes.max(first_leaf) + buffered + index.active.growth_bytes
+    let unsettled = index.tails.growth_bytes();
+    index.tree.totals.leaf_bytes.max(first_leaf) + buffered + index.active.growth_bytes + unsettled
 }

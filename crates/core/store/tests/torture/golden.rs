@@ -14,9 +14,10 @@ const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/torture/golden.im
 /// Each block that was written, with its address, and without the zeros at its end.
 type Sparse = Vec<(u64, Vec<u8>)>;
 
-/// It has an index and pages from a checkpoint, and a journal to replay.
+/// It has an index, pages and tails from a checkpoint, and a journal to replay.
 fn write_a_new_one() {
     let mut rig = Rig::small(1);
+    rig.longest_tail = Some(10);
     Workload::new(1, 20).run(&mut rig, 150);
     rig.settle();
     assert!(rig.store().stats().checkpoints > 0);

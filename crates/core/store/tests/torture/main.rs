@@ -26,3 +26,4 @@ mod golden;
 mod index;
 mod pacing;
 mod power_cuts;
+mod tails;

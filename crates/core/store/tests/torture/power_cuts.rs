@@ -49,6 +49,20 @@ fn a_few_thousand_cuts_lose_nothing_acknowledged() {
 }
 
 #[test]
+fn unsettled_changes_survive_cuts_like_any_other() {
+    let tally = campaign(400, |seed, tally| {
+        let mut rig = Rig::varied_or_large(seed);
+        rig.longest_tail = Some([2, 20, 200][seed as usize % 3]);
+        crash_repeatedly(rig, seed, tally);
+    });
+    tally.require_each(&[
+        "cuts during a checkpoint",
+        "cuts during a compaction",
+        "cuts of a full store",
+    ]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let run = |seed| {
         let rig = live_and_crash(seed, &mut Tally::default());
@@ -58,7 +72,10 @@ fn a_seed_replays_exactly() {
 }
 
 fn live_and_crash(seed: u64, tally: &mut Tally) -> Rig {
-    let mut rig = Rig::varied_or_large(seed);
+    crash_repeatedly(Rig::varied_or_large(seed), seed, tally)
+}
+
+fn crash_repeatedly(mut rig: Rig, seed: u64, tally: &mut Tally) -> Rig {
     let mut work = Workload::new(seed, rig.store().space().capacity);
     for _ in 0..CRASHES_PER_SEED {
         // Very short lives matter too: they crash on top of what the last crash left.

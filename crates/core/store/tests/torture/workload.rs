@@ -8,7 +8,7 @@ use holdfast_block::{
     Block, BlockSet, Content, Epoch, Extent, GroupId, LayerId, OBJECT_BLOCKS, ObjectKey, Payload,
     Version, VolumeId,
 };
-use holdfast_store::{Change, Entry, MAX_METADATA_BYTES};
+use holdfast_store::{Change, Entry, MAX_METADATA_BYTES, Unsettled};
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -26,6 +26,10 @@ pub fn object(index: u32) -> ObjectKey {
 
 pub fn version(sequence: u64) -> Version {
     Epoch { config: 1 + (sequence / 1000) as u32, round: 1 }.at(sequence)
+}
+
+pub fn settling(sequence: u64) -> Unsettled {
+    Unsettled { settled: version(sequence), complete_through: None }
 }
 
 pub fn payload(extent: Extent, stamp: impl FnMut(u16) -> u64) -> Payload {

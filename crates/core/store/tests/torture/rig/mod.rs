@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::campaign::sync_method_of;
 use crate::model::{Cell, Damage, History, Place, State, Step, Value};
-use crate::workload::{Random, pick};
+use crate::workload::{Random, pick, settling};
 
 pub static KEY: LazyLock<ChecksumKey> = LazyLock::new(|| ChecksumKey::new([7; 32]));
 pub const CLUSTER: ClusterId = ClusterId(0xC1);
@@ -70,6 +70,8 @@ pub struct Rig {
     pub history: History,
     pub damage: Damage,
     pub failure: Option<Failure>,
+    /// If given, most changes are submitted as unsettled, and up to so many stay so.
+    pub longest_tail: Option<u64>,
     /// Objects that the store has reported as damaged, or lost a block of.
     pub damaged: BTreeSet<Place>,
     store: Option<Store>,
@@ -100,6 +102,7 @@ impl Rig {
             history: History::default(),
             damage: Damage::None,
             failure: None,
+            longest_tail: None,
             damaged: BTreeSet::new(),
             store: None,
             has_made_whole_index: false,
@@ -236,7 +239,14 @@ impl Rig {
     pub fn submit(&mut self, step: Step) -> Result<(), Refusal> {
         let space = self.store().space();
         let answer = match step.clone() {
-            Step::Entry(entry) => self.store().submit(entry),
+            Step::Entry(entry) => match self.longest_tail.zip(entry.head) {
+                Some((longest, head)) if self.random.random_bool(0.9) => {
+                    let lag = self.random.random_range(0..=longest) + longest;
+                    self.store()
+                        .submit_unsettled(entry, settling(head.sequence.saturating_sub(lag / 2)))
+                }
+                _ => self.store().submit(entry),
+            },
             Step::Starts(starts) => self.store().set_starts(starts),
         };
         match &answer {

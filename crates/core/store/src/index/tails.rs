@@ -1,0 +1,217 @@
+//! Each group's **tail**: the changes that its caller may yet want to take back.
+//!
+//! Invariant: a tail lies over the overlays and the tree, and replaces nothing in them until it is
+//! settled. So the blocks beneath it keep their data. Each of its own data blocks is held, and is named
+//! by the journal or by the rows that the last checkpoint has saved of the tail.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use holdfast_block::{BlockSet, GroupId, ObjectKey, Version, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::Overlay;
+use crate::disk::entry::{Entry, ObjectId, Prefix};
+use crate::disk::{self, entry};
+
+/// Of one group. It is several times what a caller has in flight, and every read looks through them.
+const MOST_CHANGES: usize = 4096;
+
+/// One change to one object.
+pub struct Pending {
+    pub volume: VolumeId,
+    pub object: ObjectId,
+    pub version: Version,
+    /// As in [`Unsettled`](crate::Unsettled).
+    pub complete_through: Option<Version>,
+    /// Ascending.
+    pub entries: Vec<Entry>,
+    /// The most that it can add to the tree's leaves.
+    pub growth_bytes: u64,
+}
+
+/// What precedes a change's entries in a saved tail.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    volume: VolumeId,
+    version: Version,
+    complete_through: Option<Version>,
+    entries: u16,
+    growth_bytes: u32,
+}
+
+#[derive(Default)]
+pub struct Tails {
+    /// Oldest first. None is empty.
+    groups: BTreeMap<GroupId, VecDeque<Pending>>,
+    /// Those that a recovery may find in some tail, even if the change has since been taken back.
+    prefixes: BTreeSet<Prefix>,
+}
+
+impl Pending {
+    pub fn key(&self) -> ObjectKey {
+        ObjectKey { volume: self.volume, index: self.object.index, layer: self.object.layer }
+    }
+
+    fn can_go_back_to(&self, version: Version) -> bool {
+        version < self.version && self.complete_through.is_none_or(|through| version <= through)
+    }
+
+    fn has_any(&self, object: ObjectId, blocks: BlockSet) -> bool {
+        self.object == object
+            && self.entries.iter().any(|it| !it.blocks().intersection(blocks).is_empty())
+    }
+
+    /// Tells `freed` the address of each data block that goes.
+    fn remove(&mut self, blocks: BlockSet, freed: &mut Vec<u64>) {
+        for entry in std::mem::take(&mut self.entries) {
+            let left = entry.blocks().without(blocks);
+            freed.extend(entry.slot.address().filter(|_| left.is_empty()));
+            let part = |run: std::ops::Range<u16>| Entry {
+                first: run.start as u8,
+                last: (run.end - 1) as u8,
+                ..entry
+            };
+            self.entries.extend(left.runs().map(part));
+        }
+    }
+}
+
+impl Tails {
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.groups.keys().copied().collect()
+    }
+
+    /// Oldest first.
+    pub fn of(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Pending> {
+        self.groups.get(&group).into_iter().flatten()
+    }
+
+    pub fn may_name(&self, prefix: Prefix) -> bool {
+        self.prefixes.contains(&prefix)
+    }
+
+    /// A checkpoint saves the tails as they are now.
+    pub fn note_cut(&mut self) {
+        self.prefixes = self.all().map(|change| change.object.prefix).collect();
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Pending> {
+        self.groups.values().flatten()
+    }
+
+    pub fn growth_bytes(&self) -> u64 {
+        self.all().map(|change| change.growth_bytes).sum()
+    }
+
+    pub fn push(&mut self, group: GroupId, change: Pending) {
+        self.prefixes.insert(change.object.prefix);
+        self.groups.entry(group).or_default().push_back(change);
+    }
+
+    pub fn can_settle(&self, group: GroupId, through: Version) -> bool {
+        self.of(group).next().is_some_and(|oldest| oldest.version <= through)
+    }
+
+    /// Moves the oldest changes into `overlay`, for as long as they are no newer than `through`,
+    /// or leave no room for another.
+    pub fn settle(&mut self, group: GroupId, through: Version, overlay: &mut Overlay) {
+        self.edit(group, |tail| {
+            while tail.len() >= MOST_CHANGES || tail.front().is_some_and(|it| it.version <= through)
+            {
+                let change = tail.pop_front().expect("it is not empty");
+                overlay.growth_bytes += change.growth_bytes;
+                overlay.insert(&change.entries);
+            }
+        });
+    }
+
+    pub fn has_newer(
+        &self,
+        group: GroupId,
+        object: ObjectId,
+        blocks: BlockSet,
+        after: Version,
+    ) -> bool {
+        self.of(group).any(|it| it.can_go_back_to(after) && it.has_any(object, blocks))
+    }
+
+    /// Takes these blocks out of the changes that are newer than `after`, or out of all.
+    pub fn remove(
+        &mut self,
+        (group, object): (GroupId, ObjectId),
+        blocks: BlockSet,
+        after: Option<Version>,
+        overlay: &mut Overlay,
+    ) {
+        self.edit(group, |tail| {
+            tail.retain_mut(|change| {
+                if after.is_none_or(|it| change.can_go_back_to(it))
+                    && change.has_any(object, blocks)
+                {
+                    change.remove(blocks, &mut overlay.superseded);
+                }
+                !change.entries.is_empty()
+            });
+        });
+    }
+
+    pub fn delete(&mut self, group: GroupId, volume: Option<VolumeId>, overlay: &mut Overlay) {
+        self.edit(group, |tail| {
+            for change in tail.iter_mut().filter(|it| volume.is_none_or(|id| id == it.volume)) {
+                change.remove(BlockSet::ALL, &mut overlay.superseded);
+            }
+            tail.retain(|change| !change.entries.is_empty());
+        });
+    }
+
+    pub fn encode(&self, group: GroupId) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for &Pending { volume, version, complete_through, ref entries, growth_bytes, .. } in
+            self.of(group)
+        {
+            let (count, growth_bytes) = (entries.len() as u16, growth_bytes as u32);
+            disk::append(
+                &Header { volume, version, complete_through, entries: count, growth_bytes },
+                &mut bytes,
+            );
+            entry::encode(entries, &mut bytes);
+        }
+        bytes
+    }
+
+    /// `None` if the bytes are malformed.
+    pub fn decode(mut bytes: &[u8]) -> Option<Vec<Pending>> {
+        let mut changes = Vec::new();
+        while !bytes.is_empty() {
+            let header: Header;
+            (header, bytes) = postcard::take_from_bytes(bytes).ok()?;
+            let Header { volume, version, complete_through, entries, growth_bytes } = header;
+            let entries = entry::decode(&mut bytes, entries)?;
+            let object = entries.first()?.object;
+            entries.iter().all(|it| it.object == object).then_some(())?;
+            let growth_bytes = growth_bytes.into();
+            changes.push(Pending {
+                volume,
+                object,
+                version,
+                complete_through,
+                entries,
+                growth_bytes,
+            });
+        }
+        Some(changes)
+    }
+
+    fn edit(&mut self, group: GroupId, change: impl FnOnce(&mut VecDeque<Pending>)) {
+        if let Some(tail) = self.groups.get_mut(&group) {
+            change(tail);
+            if tail.is_empty() {
+                self.groups.remove(&group);
+            }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Unsettled changes can be taken back, whatever checkpoints and power cuts have come between.
+//!
+//! Invariant: each block's expected past is kept here, as a list of what it has been since it was last final.
+
+use std::collections::BTreeMap;
+
+use holdfast_block::{Block, Extent, ObjectKey, Version, VolumeId};
+use holdfast_store::{Change, Entry, Tuning, Unsettled};
+use rand::{Rng, SeedableRng};
+
+use crate::campaign::campaign;
+use crate::model::{Cell, State, Step};
+use crate::rig::{Rig, SMALL};
+use crate::workload::{GROUP, Random, change, object, settling, version, write};
+
+const BLOCKS: u16 = 6;
+
+/// The last is the present.
+type Pasts = BTreeMap<(ObjectKey, u16), Vec<Cell>>;
+
+fn entry(step: Step) -> Entry {
+    let Step::Entry(entry) = step else { unreachable!("it is made of a change") };
+    entry
+}
+
+fn forget_settled(pasts: &mut Pasts, through: Version) {
+    for past in pasts.values_mut() {
+        past.drain(..past[1..].iter().take_while(|it| it.version <= through).count());
+    }
+}
+
+/// Lets all become durable, cuts the power in or after a checkpoint, and returns what the store then holds.
+fn restart(rig: &mut Rig, random: &mut Random) -> State {
+    if random.random_bool(0.7) {
+        rig.store().request_checkpoint();
+        (0..random.random_range(0..8)).for_each(|_| _ = rig.start_one());
+    }
+    let starts = rig.store().starts();
+    let ticket = rig.store().set_starts(starts).unwrap();
+    rig.run_until(|rig| rig.store().durable().covers(ticket));
+    let mut turns = random.random_range(0..300);
+    rig.run_until(|_| {
+        turns -= 1;
+        turns < 0
+    });
+    rig.power_cut();
+    rig.open(false).unwrap();
+    rig.survey()
+}
+
+#[test]
+fn what_lies_beneath_an_unsettled_change_is_kept() {
+    let tally = campaign(200, |seed, tally| {
+        let mut rig = Rig::formatted(seed, 8 * SMALL, Tuning::for_drive(8 * SMALL));
+        let (mut random, mut pasts) = (Random::seed_from_u64(seed), Pasts::new());
+        let mut settled = 0;
+        for sequence in 1..200 {
+            let key = ObjectKey { volume: VolumeId(random.random_range(0..3)), ..object(0) };
+            let first = random.random_range(0..BLOCKS);
+            let extent =
+                Extent { object: key, first, count: random.random_range(1..=BLOCKS - first) };
+            match random.random_range(0..20) {
+                kind @ 0..11 => {
+                    let zero = Change::Zero { extent, version: version(sequence) };
+                    let step = match kind {
+                        0..7 => write(key, first, extent.count, sequence),
+                        _ => change(zero, sequence),
+                    };
+                    let mut alone = State::default();
+                    alone.apply(&step);
+                    rig.store().submit_unsettled(entry(step), settling(settled)).unwrap();
+                    for index in extent.indices() {
+                        let past = pasts.entry((key, index)).or_insert(vec![Cell::ABSENT]);
+                        past.push(alone.cell((GROUP, key), index));
+                    }
+                }
+                11 => {
+                    let blocks = vec![(first, Block::ABSENT)];
+                    let step = change(Change::Restore { object: key, blocks }, sequence);
+                    rig.store().submit(entry(step)).unwrap();
+                    pasts.remove(&(key, first));
+                }
+                12 if random.random_bool(0.3) => {
+                    let step = change(Change::Delete { volume: key.volume }, sequence);
+                    rig.store().submit(entry(step)).unwrap();
+                    pasts.retain(|place, _| place.0 != key);
+                }
+                12..14 => {
+                    settled = random.random_range(settled..sequence);
+                    rig.store().settle(GROUP, version(settled));
+                    forget_settled(&mut pasts, version(settled));
+                }
+                14..18 => {
+                    let after = version(random.random_range(0..sequence));
+                    for index in extent.indices() {
+                        let past = pasts.entry((key, index)).or_insert(vec![Cell::ABSENT]);
+                        let kept =
+                            1 + past[1..].iter().take_while(|it| it.version <= after).count();
+                        let has_changed = rig.store().take_back(GROUP, key, index as u8, after);
+                        assert_eq!(has_changed, kept < past.len());
+                        tally.add("blocks taken back", has_changed);
+                        past.truncate(kept);
+                    }
+                }
+                _ => {
+                    let mut expected = State::default();
+                    for (&(key, index), past) in &pasts {
+                        expected.set((GROUP, key), [(index, past[past.len() - 1])]);
+                    }
+                    assert_eq!(restart(&mut rig, &mut random).objects, expected.objects);
+                }
+            }
+        }
+        let found = restart(&mut rig, &mut random);
+        rig.history.current = found;
+        rig.audit();
+    });
+    tally.require("blocks taken back", 1000);
+}
+
+/// The volume has nothing else, so a checkpoint would remove its row, which the saved tail still needs.
+#[test]
+fn a_change_may_be_taken_back_while_a_checkpoint_saves_it() {
+    let mut rig = Rig::small(1);
+    rig.store().submit_unsettled(entry(write(object(0), 0, 1, 1)), settling(0)).unwrap();
+    rig.store().request_checkpoint();
+    rig.run_until(|rig| rig.store().activity().checkpoint);
+    assert!(rig.store().take_back(GROUP, object(0), 0, Version::ZERO));
+    rig.run_until(|rig| rig.store().stats().checkpoints > 0);
+    rig.power_cut();
+    rig.open(false).unwrap();
+    assert_eq!(rig.survey().data_blocks(), 0);
+}
+
+/// Otherwise a group that has stalled would keep the drive's other groups from that room.
+#[test]
+fn a_store_that_is_short_of_room_settles_by_itself() {
+    let mut rig = Rig::small(1);
+    for sequence in 1..100 {
+        rig.store()
+            .submit_unsettled(entry(write(object(0), 0, 32, sequence)), settling(0))
+            .unwrap();
+        rig.settle();
+    }
+    assert!(rig.store().space().used < rig.store().space().capacity);
+}
+
+#[test]
+fn a_change_is_not_taken_back_for_more_than_lies_beneath_it() {
+    let mut rig = Rig::small(1);
+    let terms = Unsettled { complete_through: Some(version(3)), ..settling(0) };
+    rig.store().submit_unsettled(entry(write(object(0), 0, 1, 9)), terms).unwrap();
+    rig.settle();
+    rig.power_cut();
+    rig.open(false).unwrap();
+    assert!(!rig.store().take_back(GROUP, object(0), 0, version(4)));
+    assert!(rig.store().take_back(GROUP, object(0), 0, version(3)));
+}
+
+#[test]
+#[should_panic(expected = "the block beneath is gone")]
+fn known_bug_a_full_drive_keeps_nothing_beneath_an_unsettled_write() {
+    let mut rig = Rig::small(1);
+    let mut sequence = 1;
+    while rig.store().space().writable > 16 {
+        rig.submit(write(object(sequence as u32), 0, 8, sequence)).unwrap();
+        rig.settle();
+        sequence += 1;
+    }
+    rig.store().submit_unsettled(entry(write(object(1), 0, 1, sequence)), settling(0)).unwrap();
+    rig.settle();
+    assert!(rig.store().take_back(GROUP, object(1), 0, version(1)), "the block beneath is gone");
+}

@@ -1,0 +1,41 @@
+# The block beneath a cut-off write died with the other copies
+
+**How it showed.** A copy went dark with a write that no other drive had, and its hypervisor died too. The group went on with a witness, and then both counted copies were destroyed. The old copy
+and the witness restored the group, but the block beneath that write read as an error. In a staggered cut of a site, every primary in the first dark rack can have such writes.
+
+**The cause.** A write replaced the saved block on each copy as soon as it arrived. It could not be kept in that block's place, because a later guest may have read the older one. So from then on
+the saved block was on two drives, and nobody knew which blocks those were.
+
+**The fix** is an undo log that copies no data. The store never overwrites in place, so it only has to put off forgetting. An unsettled write waits in its group's [tail](../docs/design/on-disk-format.md#tails), above the
+index, and a checkpoint saves the tail apart. Where a marker would displace a block, the copy first [takes back](../docs/design/protocol.md#taking-a-write-back) its newer writes. That also spares the
+block beneath when a copy returns to a group that has lost it in some other way.
+
+**What would not do.**
+
+| Option | Why not |
+|---|---|
+| Read each block and save it before it is overwritten | A read in every commit, and twice the writes. |
+| Hold each checkpoint back until its writes are settled | One stalled group would stop all the groups of its drive. |
+| Keep the cut-off write, unless the volume has been attached again | It is attached again as soon as its guest restarts. And a guest that lives on may have been refused that write. |
+| Give the witness each old block that a new guest reads | While a rack is dark, every boot would be written to the witnesses. |
+| Keep the block beneath every unsettled write | On a copy that is catching up, that block may be stale or absent, and the catch-up skips it. The model shows the wrong answer. |
+
+**Tests.** `testing/model/src/undo.rs` fails without any one of three rules. The store's torture has a model of what can be taken back, and runs its power cuts with unsettled changes too. The simulator's
+profile `tails` destroys the other copies, and the plot `old-copies-have-a-tail` has lost its excuse. The plot about a successor's marker now has that copy's store settle first, so that there still is a marker.
+`a_successor_gives_up_only_the_writes_that_an_epoch_has_gone_on_without` now expects the block beneath, and a new test expects the marker where nothing was kept.
+
+| A careless version | Its planted bug |
+|---|---|
+| Keeps nothing, for an operation or for a sync | `write-replaces-what-lies-beneath`, `sync-replaces-what-lies-beneath` |
+| Believes what lies beneath on a copy with a gap | `stale-block-is-kept-beneath`, `gap-beneath-a-sync-is-ignored` |
+| Leaves a tail out of a checkpoint, or removes its volume's row | `checkpoint-forgets-tails`, `tail-loses-its-volume` |
+| Lets a tail hide a later, final change | `tail-hides-a-restore` |
+| Keeps tails on a full drive | `tail-keeps-the-last-room` |
+
+**The cost.** A write's journal record is about ten bytes longer, and a checkpoint under load writes a page or two more. Overwritten blocks are freed a moment later. Each read looks through its
+group's writes in flight. None of this has been timed. The drive's format changed.
+
+**What is left.**
+
+- A drive that is short of room keeps nothing, since a stalled group must not keep the others from deleting. Nor does a new copy for the writes that are in flight as it becomes whole.
+- A standby keeps nothing. That matters only to a successor that must join a replaced witness's delta with the next one's.

@@ -1,0 +1,166 @@
+//! What a copy keeps beneath its unsettled writes (docs/design/protocol.md), checked in every
+//! interleaving at small bounds.
+//!
+//! Invariant: this model shares no code with the implementation, so it judges the rules themselves.
+//!
+//! There is one copy and one block. The copy gets writes as operations, of which it may miss some, or
+//! by a sync. Then a history goes on without its last writes, and it must tell what the block is there.
+
+use stateright::{Model, Property};
+
+use crate::Verdict;
+use crate::steps::require;
+
+const WRITES: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// The block beneath a write is kept until that write is settled.
+    KeepWhatLiesBeneath,
+    /// An operation keeps nothing on a copy that has missed an earlier one.
+    OnlyIfComplete,
+    /// A block that came by a sync is taken back only for as far as the copy was whole before.
+    SyncsNoteTheirGap,
+}
+
+#[derive(Clone, Debug)]
+pub struct Undo {
+    /// A rule to leave out, to show that it is needed.
+    pub without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Apply,
+    Miss,
+    Pull,
+    Seal,
+    Settle(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    /// Whether each write is to the block, or elsewhere.
+    writes: [bool; WRITES],
+    /// How many the group has numbered, and through which the copy holds them all.
+    numbered: usize,
+    intact: usize,
+    settled: usize,
+    /// The number of the write that made the block, beneath the tail.
+    beneath: usize,
+    /// Each write's number, and the latest base for which it may be taken back.
+    tail: Vec<(usize, usize)>,
+    has_missed_any: bool,
+}
+
+impl State {
+    fn block_after(&self, length: usize) -> usize {
+        self.writes[..length].iter().rposition(|&it| it).map_or(0, |at| at + 1)
+    }
+
+    /// `None` is a marker of loss.
+    fn block_as_of(&self, base: usize) -> Option<usize> {
+        let stays = |&&(write, limit): &&(usize, usize)| write <= base || base > limit;
+        Some(self.tail.iter().rfind(stays).map_or(self.beneath, |it| it.0)).filter(|&it| it <= base)
+    }
+
+    fn is_current(&self) -> bool {
+        self.tail.last().map_or(self.beneath, |it| it.0) == self.block_after(self.numbered)
+    }
+
+    fn set_block(&mut self, limit: Option<usize>) {
+        let write = self.block_after(self.numbered);
+        match limit {
+            Some(limit) => self.tail.push((write, limit)),
+            None => (self.beneath, self.tail) = (write, Vec::new()),
+        }
+    }
+}
+
+impl Undo {
+    /// Visits every state within the bounds, or stops at the first violation.
+    pub fn check(self, threads: usize) -> Verdict<Step> {
+        crate::search(self, threads)
+    }
+
+    fn obeys(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        let keeps = self.obeys(Rule::KeepWhatLiesBeneath);
+        match step {
+            Step::Apply => {
+                let is_complete = state.intact == state.numbered;
+                let is_to_the_block = *state.writes.get(state.numbered)?;
+                state.numbered += 1;
+                state.intact += usize::from(is_complete);
+                if is_to_the_block {
+                    let keeps = keeps && (is_complete || !self.obeys(Rule::OnlyIfComplete));
+                    state.set_block(keeps.then_some(WRITES));
+                }
+            }
+            Step::Miss => {
+                require(state.numbered < WRITES)?;
+                (state.numbered, state.has_missed_any) = (state.numbered + 1, true);
+            }
+            Step::Pull => {
+                require(!state.is_current())?;
+                let limit = if self.obeys(Rule::SyncsNoteTheirGap) { state.intact } else { WRITES };
+                state.set_block(keeps.then_some(limit));
+            }
+            Step::Seal => state.intact = require(state.is_current()).and(Some(state.numbered))?,
+            Step::Settle(through) => {
+                require((state.settled..=state.intact).contains(&through))?;
+                state.settled = through;
+                while state.tail.first().is_some_and(|it| it.0 <= through) {
+                    state.beneath = state.tail.remove(0).0;
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+impl Model for Undo {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let state = |bits: usize| State {
+            writes: std::array::from_fn(|at| bits >> at & 1 == 1),
+            numbered: 0,
+            intact: 0,
+            settled: 0,
+            beneath: 0,
+            tail: Vec::new(),
+            has_missed_any: false,
+        };
+        (0..1 << WRITES).map(state).collect()
+    }
+
+    fn actions(&self, _: &State, steps: &mut Vec<Step>) {
+        steps.extend([Step::Apply, Step::Miss, Step::Pull, Step::Seal]);
+        steps.extend((1..=WRITES).map(Step::Settle));
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take(&mut next, step)?;
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("no stale block is uncovered", |_, state: &State| {
+                let is_right =
+                    |base| state.block_as_of(base).is_none_or(|it| it == state.block_after(base));
+                (0..=state.intact).all(is_right)
+            }),
+            Property::always("a copy that has missed nothing loses nothing", |_, state: &State| {
+                let mut bases = state.settled..=state.intact;
+                state.has_missed_any || bases.all(|base| state.block_as_of(base).is_some())
+            }),
+        ]
+    }
+}

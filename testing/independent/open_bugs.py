@@ -6,6 +6,6 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
     "split-fork-with-survivors": "both halves of a split cluster go on, if each has an etcd (C4)",
-    "let-go-before-the-rot-is-seen": "a returning drive erases the last good copy of a block whose rot nobody has seen (D8)",
     "flatten-called-off": "a flattening that is called off keeps its room (S8)",
+    "unsaved-detach": "a forced detach does not say that a rebuild of the map may undo it (C1, Q17)",
 }

@@ -219,6 +219,24 @@ fn undraining_a_rack_does_not_bring_back_its_removed_server() {
 }
 
 #[test]
+fn an_empty_server_that_its_rack_needs_is_not_removed() {
+    let mut world = World::healthy(3, 6, 1);
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run_until_balanced(300);
+    // One operator is about to remove it, when another ends its drain.
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    world.call(0, Request::Undrain { place: server("server0") }).unwrap();
+    let remove = Request::Remove { place: server("server0") };
+    world.servers[3].up = false;
+    world.run(10);
+    let refusal = world.call(0, remove.clone()).unwrap_err();
+    assert!(refusal.message.contains("only 2 racks"), "{refusal}");
+    world.servers[3].up = true;
+    world.run(10);
+    world.call(0, remove).unwrap();
+}
+
+#[test]
 fn a_drain_that_cannot_finish_is_refused() {
     let mut world = World::healthy(3, 3, 2);
     let mut refusal = |place| world.call(0, Request::Drain { place }).unwrap_err().message;

@@ -24,6 +24,9 @@ block beneath when a copy returns to a group that has lost it in some other way.
 profile `tails` destroys the other copies, and the plot `old-copies-have-a-tail` has lost its excuse. The plot about a successor's marker now has that copy's store settle first, so that there still is a marker.
 `a_successor_gives_up_only_the_writes_that_an_epoch_has_gone_on_without` now expects the block beneath, and a new test expects the marker where nothing was kept.
 
+Seed 10 of `lastcopies` then failed, on a race that is older. The primary asked a counted copy for a block, and that copy fetched it from a returning drive a millisecond later, just before the
+primary answered with an error. No primary can exclude that. So the simulator no longer blames one for a block that another drive was sent during that very read.
+
 | A careless version | Its planted bug |
 |---|---|
 | Keeps nothing, for an operation or for a sync | `write-replaces-what-lies-beneath`, `sync-replaces-what-lies-beneath` |

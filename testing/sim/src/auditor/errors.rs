@@ -1,13 +1,16 @@
 //! Whether a block that a primary calls lost is on a drive that it could have asked.
 //!
 //! Invariant: it judges in the instant of the answer, since a repair or a write may follow at once.
+//! A drive that was itself repaired in the course of that read may have been asked just too soon.
 //! Only a block that has passed here may give a guest an error before the next calm.
 
 use std::collections::BTreeSet;
 
 use holdfast_block::{Block, BlockSet, Content, DriveId, Epoch, GroupId, ObjectKey, Version};
 use holdfast_drive::sim::Counters;
+use holdfast_map::GroupRecord;
 use holdfast_wire::Message;
+use holdfast_wire::peer::{Body, Pulled, Query};
 use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary, Write};
 use rustc_hash::FxHashMap;
 
@@ -18,11 +21,18 @@ use crate::world::World;
 pub struct Errors {
     /// By the id of its answer. A request may be repeated, so none is forgotten.
     asked: FxHashMap<(StreamId, u64), Question>,
+    /// How many of those there have been.
+    questions: u64,
+    /// The objects that drives have asked for because they lack some block, by the id of that pull.
+    repairs: FxHashMap<u64, ObjectKey>,
+    /// What `questions` was when a drive was last sent a block for that reason.
+    repaired: FxHashMap<(DriveId, ObjectKey, u16), u64>,
     unjudged: Vec<Loss>,
     judged: BTreeSet<(GroupId, Epoch, ObjectKey, u16, Version)>,
 }
 
 struct Question {
+    number: u64,
     /// The top layer first.
     layers: Vec<ObjectKey>,
     blocks: BlockSet,
@@ -30,6 +40,7 @@ struct Question {
 
 /// What one answer has called lost.
 struct Loss {
+    question: u64,
     group: GroupId,
     epoch: Epoch,
     layers: Vec<ObjectKey>,
@@ -53,8 +64,24 @@ impl Errors {
                 let below = below.iter().map(|layer| ObjectKey { layer, ..top });
                 let mut layers: Vec<_> = below.chain([top]).collect();
                 layers.sort_by(|a, b| b.cmp(a));
-                self.asked.insert((*stream, id), Question { layers, blocks });
+                self.questions += 1;
+                self.asked
+                    .insert((*stream, id), Question { number: self.questions, layers, blocks });
             }
+            Message::Peer(envelope) => match &envelope.body {
+                Body::Pull { id, query: Query::Blocks { object, held, .. }, .. }
+                    if held.contains(&None) =>
+                {
+                    self.repairs.insert(*id, *object);
+                }
+                Body::Pulled { id, answer: Some(Pulled::Blocks { blocks, .. }), .. } => {
+                    let Some(&object) = self.repairs.get(id) else { return };
+                    for (index, _) in blocks.iter().filter(|it| it.1.content != Content::Lost) {
+                        self.repaired.insert((envelope.to, object, *index), self.questions);
+                    }
+                }
+                _ => {}
+            },
             Message::ToLane(ToLane { stream, reply: Reply::Blocks { epoch, id, blocks, .. } }) => {
                 let Some(question) = self.asked.get(&(*stream, *id)) else { return };
                 let (group, epoch) = (stream.group, *epoch);
@@ -63,8 +90,8 @@ impl Errors {
                     .map(|(index, block)| (index, block.version));
                 let blocks: Vec<_> = lost.collect();
                 if !blocks.is_empty() {
-                    let layers = question.layers.clone();
-                    self.unjudged.push(Loss { group, epoch, layers, blocks });
+                    let (layers, question) = (question.layers.clone(), question.number);
+                    self.unjudged.push(Loss { question, group, epoch, layers, blocks });
                 }
             }
             _ => {}
@@ -88,7 +115,7 @@ impl World<'_> {
             };
             self.tally.add("audited", "block-called-lost", loss.blocks.len() as u64);
             for drive in record.awaited() {
-                if let Some(index) = self.block_held_by(drive, record.counts(drive), &loss) {
+                if let Some(index) = self.block_held_by(drive, &record, &loss) {
                     let details = format!("{drive} has block {index} of {top:?} in {epoch:?}");
                     let what = "a read fails although a drive that writes wait for has the block";
                     return self.fail(what, details);
@@ -97,7 +124,7 @@ impl World<'_> {
         }
     }
 
-    fn block_held_by(&self, drive: DriveId, is_counted: bool, loss: &Loss) -> Option<u16> {
+    fn block_held_by(&self, drive: DriveId, record: &GroupRecord, loss: &Loss) -> Option<u16> {
         let slot =
             &self.slots[(0..self.slots.len()).find(|&it| self.drive_in(it) == Some(drive))?];
         // Such a drive's image may have what its running store cannot get.
@@ -107,8 +134,15 @@ impl World<'_> {
         }
         let mut opened = Opened::new(&slot.drive).ok()?;
         let head = opened.store.head(loss.group);
-        let is_whole = is_counted && !self.nemesis.harmed.contains(&drive);
+        let is_primary = drive == record.primary;
+        let is_whole = record.counts(drive) && !self.nemesis.harmed.contains(&drive);
         let mut is_held = |&&(index, bound): &&(u16, Version)| {
+            let repaired = |&layer| self.auditor.errors.repaired.get(&(drive, layer, index));
+            if loss.layers.iter().filter_map(repaired).any(|&when| when >= loss.question)
+                && !is_primary
+            {
+                return false;
+            }
             let place = BlockSet::range(index..index + 1);
             let mut found = (loss.layers.iter())
                 .map_while(|&layer| opened.read(loss.group, layer, place).ok()?.pop());

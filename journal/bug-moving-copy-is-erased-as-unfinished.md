@@ -14,7 +14,7 @@ copy gives up no member for lack of room.
 
 **What was not enough.** Looking for the member among the past terms. The record keeps only six.
 
-**Tests.** `a_copy_that_was_whole_is_never_given_up_as_unfinished` catches the planted bug `whole-copy-taken-for-unfinished`.
+**Tests.** `a_copy_that_was_whole_is_never_given_up_as_unfinished` catches the planted bug `whole-copy-taken-for-unfinished`. So does the simulator's `an_old_copy_is_not_erased_for_lack_of_room`, in which the group is then lost.
 
 **The cost.** One more field in the record: the map's format is 8, the copies' metadata 5, and the wire protocol 13. A drive over 95% full
 keeps an unfinished copy for as long as its group has only one whole one, so its guests may be refused sooner.

@@ -256,6 +256,8 @@ impl<'a> World<'a> {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::control::{DriveReport, Headroom};
+
     use super::*;
     use crate::Profile;
     use crate::scenario::Scenario;
@@ -289,6 +291,60 @@ mod tests {
             world.boot().unwrap();
             world.write_everything();
             world.hatch(("rot-is-not-seen", rot_is_not_seen_before_a_drive_returns)).unwrap();
+            assert_eq!(world.excuses.lost_blocks(), 0, "seed {seed}");
+        }
+    }
+
+    /// The old copy returns on a drive that is short of room, while its replacement is still empty. The
+    /// two counted copies are then destroyed.
+    fn old_copy_returns_to_a_full_drive(
+        world: &mut World<'_>,
+        [a, b, c]: Cast,
+    ) -> Result<(), Failure> {
+        world.call(Request::PauseBalancer { paused: true })?;
+        world.quiesce()?;
+        let (group, drive) = (world.first_group().id, world.drive_in(c).expect("its server runs"));
+        world.insist("a drive is not filled", |world| {
+            world.fill_a_group(|it| Some(drive).filter(|_| it.id == group), 96)?;
+            let is_short =
+                |it: &DriveReport| it.drive == Some(drive) && it.headroom == Headroom::Critical;
+            Ok(world.drive_reports().iter().any(|(_, it)| is_short(it)).then_some(()))
+        })?;
+        world.cut_power(c);
+        // The others' copies shrink, so there is room for a new one.
+        for disk in 1..world.disks.len() {
+            let trim = |extent| holdfast_checker::Request::Zero { extent, fua: true };
+            world.dictate(disk, &Vec::from_iter(world.disks[disk].workload.regions().map(trim)));
+        }
+        world.await_answers()?;
+        world.run_for(millis(2000))?;
+        world.network.fetches_left = Some(0);
+        world.scenario.timers.rebuild_grace = millis(500);
+        world.machines_of(Role::Manager).into_iter().for_each(|id| world.cut_for(id, millis(1)));
+        world.run_for(millis(2000))?;
+        world.insist("no copy is rebuilt", |world| {
+            Ok((world.first_group().members.len() > COPIES).then_some(()))
+        })?;
+        world.restore_power(c);
+        world.run_for(millis(10_000))?;
+        for slot in [a, b] {
+            world.list_as_harmed(slot, world.drive_in(slot).expect("its server runs"));
+        }
+        for slot in [a, b] {
+            world.swap_image(slot, Image::blank(world.slots[slot].drive.blocks()), millis(1));
+        }
+        world.network.fetches_left = None;
+        Ok(())
+    }
+
+    #[test]
+    fn an_old_copy_is_not_erased_for_lack_of_room() {
+        for seed in 0..2 {
+            let mut world = World::new(Scenario::draw(seed, Some(Profile::FullStandbys)), None);
+            world.boot().unwrap();
+            world.write_everything();
+            world.hatch(("old-copy-is-short-of-room", old_copy_returns_to_a_full_drive)).unwrap();
+            assert_eq!(world.tally.count("operator", "accept-loss"), 0, "seed {seed}");
             assert_eq!(world.excuses.lost_blocks(), 0, "seed {seed}");
         }
     }

@@ -8,6 +8,7 @@
 use holdfast_block::{DriveId, VolumeId};
 use holdfast_checker::{BLOCK, Extent, Request};
 use holdfast_drive::sim::{Faults, Image};
+use holdfast_map::GroupRecord;
 
 use super::snapshots::Deed;
 use crate::Failure;
@@ -146,21 +147,26 @@ impl<'a> World<'a> {
             if percents.min() > Some(85) {
                 return self.staggered_cut(cast);
             }
-            self.fill_a_group()?;
+            self.fill_a_group(|record| Some(record.primary), 87)?;
         }
         Err(self.explain("the drives are not filled evenly", String::new()))
     }
 
-    /// Creates a volume, and writes what its group's drives lack of being 87% full. Its guest then rests.
-    fn fill_a_group(&mut self) -> Result<(), Failure> {
+    /// Creates a volume, and writes what one of its group's drives lacks of being so full. Its guest then rests.
+    pub(super) fn fill_a_group(
+        &mut self,
+        pick: impl Fn(&GroupRecord) -> Option<DriveId>,
+        percent: u64,
+    ) -> Result<(), Failure> {
         let workload = Workload::filler(&mut self.dice, self.scenario.topology.drive_blocks);
         let disk = self.create_volume(workload)?;
         let group = self.disks[disk].info.groups[0];
         let record = self.groups().into_iter().find(|it| it.id == group).expect("it is in the map");
         let reports = self.drive_reports();
-        let (_, drive) =
-            reports.iter().find(|(_, it)| it.drive == Some(record.primary)).expect("it runs");
-        let blocks = (drive.capacity_blocks * 87 / 100).saturating_sub(drive.used_blocks);
+        let Some((_, drive)) = reports.iter().find(|(_, it)| it.drive == pick(&record)) else {
+            return Ok(());
+        };
+        let blocks = (drive.capacity_blocks * percent / 100).saturating_sub(drive.used_blocks);
         let start = self.disks[disk].workload.regions().next().expect("it has one").offset;
         let write = |first| Request::Write {
             extent: Extent { offset: start + first * BLOCK, length: 32 * BLOCK },

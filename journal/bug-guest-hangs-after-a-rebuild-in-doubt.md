@@ -21,3 +21,5 @@ The planted bugs are `proposal-reuses-missed-configs` and `loss-reuses-missed-co
 **What the same trials showed.** If no copy of a group was found, its loss was accepted, and its drives then returned, `status` asked for another rebuild. That was refused for "two unrelated
 groups", with advice about new drives, since the record that the first rebuild made up has another origin. Such a record now has no rival. The test is
 `a_group_that_was_given_up_whole_is_not_taken_for_two_when_its_drives_return`, and the planted bug is `stand-in-has-a-rival`.
+
+**The review,** by reading, found no hole in the skip. It noticed that a successor's verdict walked every config, skipped ones too. It now looks only where a term begins or ends.

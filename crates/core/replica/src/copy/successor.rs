@@ -145,7 +145,10 @@ fn is_up_to_date(
     own: &ReplicaInfo,
     idle_drives: usize,
 ) -> bool {
-    let mut configs = own.activated.config..=record.config;
+    // A rebuild of the map skips many configs. What holds for one holds until a term begins or ends.
+    let since = own.activated.config;
+    let edges = record.terms().flat_map(|term| [term.since, term.until]);
+    let mut configs = edges.chain([since]).filter(|it| (since..=record.config).contains(it));
     !own.outdated
         && own.activated.config >= record.history_from
         && configs.all(|config| has_all_of(record, answers, drive, config, idle_drives))

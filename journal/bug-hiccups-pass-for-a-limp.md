@@ -20,3 +20,5 @@ and `hiccups_with_quick_writes_between_them_make_no_spell`. Each has a planted b
 
 **What is left.** The verdict is statistical. With such drives and only some 30 writes a second, one of them really is late with a quarter of its writes for 12 s now and then, and is left out
 for half a minute. That was so in 2 of 272 runs of 15 s, as in 2 of 146 before. A witness takes its place meanwhile.
+
+**The review**, by reading, found no flaw. The story of slow gateways now passes over a lead that goes to a drive which a move has just put first, and is otherwise as strict.

@@ -10,3 +10,5 @@ Before it goes on without a witness, a primary asks every copy in its list once 
 **The test** is `a_recruit_is_counted_without_waiting_for_the_dead_copy_in_its_rack`, with the planted bug `recruit-waits-for-the-dead`. The seed passed with this fix alone.
 
 **The cost.** None.
+
+**The review**, by reading, found no flaw.

@@ -39,3 +39,6 @@ when going on would have been harmless. If only one of the copies that return la
 
 **What is left.** A drive that goes dark while it is being drained counts as given up. A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
 write that it loses on every drive.
+
+**The review** rotted only a part of the tail, brought the other drives back in any order, and restarted servers meanwhile. None of 80 seeds lost a block, and 44 of them met the damage. With `tail-is-not-checked`, 7 of 20 did.
+It found the changed tests as strict as before.

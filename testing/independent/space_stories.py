@@ -4,8 +4,20 @@ import time
 from pathlib import Path
 
 import snapshots
-from cluster import GONE, wait_until
-from faults import any_server, comes_true, extra_volume, fill, remove_extra_volume, require, says, story_alone
+from cluster import GONE, PATIENCE, wait_until
+from faults import (
+    any_server,
+    comes_true,
+    extra_volume,
+    fill,
+    remove_extra_volume,
+    require,
+    restart_gateway,
+    says,
+    shuffled,
+    slowed,
+    story_alone,
+)
 from guest import Guest, Machine
 from record import BLOCK
 from workload import MIB, Shape, cover, request
@@ -96,7 +108,37 @@ def rebuild_without_room(w):
     cluster.wait_healthy()
 
 
+def overfill(w):
+    """With a volume that nobody reads, until twenty writes have been refused."""
+    w.new_volume("filler", "4G", w.host)
+    with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
+        writes = []
+        while sum(bool(write.error) for write in writes) < 20:
+            writes.append(request("write", len(writes) * MIB, MIB))
+            w.do("a filler's write", queue.submit, writes[-1:])
+
+
 @story_alone(light_load=True, racks=4, servers=1, drive_size="128M")
+def full_drives_are_named(w):
+    """A guest's trims and writes keep a drive at the brim. While it is being refused, `status` must say why."""
+    requests = w.guests["steady"].machine.boot.requests
+    with w.during(w.record.full_drives):
+        overfill(w)
+        time.sleep(3)
+        for _ in range(20):
+            start, is_named = time.monotonic(), says(w, "No space is left")
+            refusals = [r.end for r in requests if r.error]
+            if all(any(start - back < end < start - back + 1 for end in refusals) for back in (1, 2, 3)):
+                w.reached["questions while a guest is refused"] += 1
+                if not is_named:
+                    w.complain("commands", "a guest has been refused for three seconds, and status names no full drive")
+            time.sleep(0.7)
+        w.cluster.insist("volume", "delete", "filler", "--force", done=GONE)
+        wait_until(lambda: fullest(w) < 0.5, "the filler's room")
+        time.sleep(3)
+
+
+@story_alone(**full_drives_are_named.options)
 def cut_merges(w):
     """Snapshots are deleted on full drives, and the power keeps going while their layers merge."""
     cluster, size = w.cluster, 24 * MIB
@@ -104,18 +146,14 @@ def cut_merges(w):
         for n in range(4):
             fill(w, guest)
             snapshots.take(w, guest.machine, f"v@s{n}")
-        w.new_volume("filler", "4G", w.host)
-        with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
-            for offset in range(0, 80 * MIB, MIB):
-                w.do("a filler's write", queue.submit, [request("write", offset, MIB)])
-        require(comes_true(lambda: any(d["full"] for d in cluster.status()["drives"]), 10), "no drive is full")
+        overfill(w)
         snapshots.read(w, "v@s3", guest.shape)
         for n in w.random.sample(range(3), 3):
             cluster.insist("snapshot", "delete", f"v@s{n}", done=GONE)
             w.dwell(0.5)
             w.cut("--servers") if w.chance() else w.cut(any_server(w))
             cluster.start()
-        wait_until(lambda: not says(w, "Waiting for") and not any(d["full"] for d in cluster.status()["drives"]), "room")
+        wait_until(lambda: not says(w, "Waiting for") and fullest(w) < 0.9, "the snapshots' room")
         snapshots.read(w, "v@s3", guest.shape)
         cluster.insist("volume", "delete", "filler", "--force", done=GONE)
         time.sleep(3)
@@ -147,3 +185,38 @@ def flatten_called_off(w):
         w.do("the clone to be read", clone.read_back)
         wait_until(lambda: fullest(w) < before + 0.05, "the room of a flattening that was called off", 60)
         remove_extra_volume(w, "vm")
+
+
+@story_alone(light_load=True, rebuild_grace="5s")
+def flatten_on_and_off(w):
+    """A busy clone's flattening is begun and called off among cuts and snapshots. At last its parent is deleted."""
+    cluster, shape, servers = w.cluster, Shape(32 * MIB), w.cluster.named("server")
+    with extra_volume(w, "image", shape.size) as image:
+        fill(w, image)
+        snapshots.take(w, image.machine, "image@gold")
+        snapshots.read(w, "image@gold", shape)
+        cluster.must("volume", "clone", "image@gold", "vm")
+        cluster.must("volume", "uri", "vm", "--gateway", w.host.gateway)
+        clone = w.guests["vm"] = Guest(w, "vm", shape, ["snapshot", "image@gold"], queues=1, slowness=3)
+        wait_until(clone.is_up, "the clone to be read")
+        faults = [lambda: w.cut("--servers"), lambda: w.cut(any_server(w)), lambda: restart_gateway(w)]
+        names = [f"vm@s{n}" for n in range(5)]
+        with slowed(w, servers, 30_000):
+            for name in names:
+                snapshots.take(w, clone.machine, name)
+                flattening = w.spawn(cluster.run, "volume", "flatten", "vm")
+                time.sleep(0.3)
+                w.dwell(1.5)
+                for step in shuffled(w, [w.random.choice(faults), cluster.start, None]):
+                    step() if step else w.spawn(cluster.run, "volume", "flatten", "vm", "--cancel")
+                    w.dwell(0.5)
+                cluster.start()
+                w.wait_for(flattening, "a flattening to end", 3 * PATIENCE)
+                w.reached["flattenings called off"] += bool(cluster.json("volume", "show", "vm")["parents"])
+                snapshots.read(w, name, shape)
+        cluster.insist("volume", "flatten", "vm")
+    w.cut("--servers")
+    cluster.start()
+    for name in names:
+        snapshots.read(w, name, shape)
+    remove_extra_volume(w, "vm")

@@ -52,3 +52,4 @@ We did not try to recognise it by its bytes. A guest that had been reset could s
 
 **Two tests with real processes** in `vhost_user::` used a read to see that a write was half done, and so waited for ever. They now find the one half on the drives, and not the other, twice
 in a row. What they then demand is unchanged.
+Since the gateway now finishes a write whose pin is lost, the planted bug `vhost-drops-its-pin` switches that guard off too.

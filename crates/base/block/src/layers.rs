@@ -60,11 +60,6 @@ impl Layers {
         *self = std::mem::take(&mut self.0).into();
     }
 
-    pub fn beneath(&self, LayerId(layer): LayerId) -> Self {
-        let lower = self.0.iter().filter(|&&(first, _)| first < layer);
-        Self(lower.map(|&(first, last)| (first, last.min(layer - 1))).collect())
-    }
-
     /// What the set costs to store or to send depends only on this.
     pub fn run_count(&self) -> usize {
         self.0.len()

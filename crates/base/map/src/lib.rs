@@ -28,7 +28,7 @@ pub use group::{
 pub use loss::AcceptedLoss;
 pub use overruled::Overruled;
 pub use pass::{Challenge, Pass};
-pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag, Unshared};
+pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};

@@ -102,16 +102,6 @@ pub struct Scope {
     pub copies_since: u64,
     /// The first start of the gateway's tenure. An earlier one may be a twin that is still running.
     pub tenure: u64,
-    pub unshared: Option<Unshared>,
-}
-
-/// In this shape of a volume, no snapshot read any of its layers from `lowest` up to `top`, which was
-/// being written. A later snapshot reads them all, so nobody will ever tell them apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Unshared {
-    pub top: LayerId,
-    pub shape: u64,
-    pub lowest: LayerId,
 }
 
 impl Scope {
@@ -130,7 +120,6 @@ impl Scope {
         self.layers = Layers::union([&self.layers, &other.layers].into_iter());
         self.underlay_shape = self.underlay_shape.max(other.underlay_shape);
         self.copies_since = self.copies_since.max(other.copies_since);
-        self.unshared = self.unshared.max(other.unshared);
     }
 }
 

@@ -29,8 +29,6 @@ pub struct Config {
     pub timing: Timing,
     /// For a blank drive of so many blocks. Only tests want anything but [`Tuning::for_drive`].
     pub tuning: fn(u64) -> Tuning,
-    /// Only the simulator wants that done with headroom too, so that its storms meet it often.
-    pub always_overwrites_in_place: bool,
     /// Says where the work of a recovery is done, such as [`recover_in_place`](crate::recover_in_place).
     pub recover: fn(Recovery) -> Box<dyn Recover>,
     /// The same for all the shards of a server.

@@ -104,9 +104,6 @@ pub struct Space {
     pub reclaiming: bool,
 }
 
-/// The layer that each block of a read comes from. For an absent one, it is the object's own.
-pub type FoundIn = smallvec::SmallVec<[LayerId; 4]>;
-
 /// Reads blocks as they are at the call, whatever is submitted afterwards.
 #[derive(Clone, Copy, Debug)]
 pub struct Read {
@@ -146,13 +143,7 @@ pub enum Event {
     /// One block for each index asked for, ascending. Data has been verified; a block that fails
     /// is `Content::Lost`, and `lost_in` has the layers of such blocks. Writing or restoring one
     /// repairs it. `top_layer` is the highest layer that any of the blocks came from.
-    Read {
-        token: u64,
-        blocks: Vec<Block>,
-        lost_in: Layers,
-        top_layer: Option<LayerId>,
-        found_in: FoundIn,
-    },
+    Read { token: u64, blocks: Vec<Block>, lost_in: Layers, top_layer: Option<LayerId> },
     /// `more` says that the listing stopped early, after the last of `objects`.
     Listed { token: u64, objects: Vec<ObjectKey>, more: bool },
     /// The store does nothing more. Reads in flight are never answered.

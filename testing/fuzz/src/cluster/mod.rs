@@ -95,7 +95,6 @@ impl Cluster {
                 managers: vec![ManagerId(0)],
                 timing: Default::default(),
                 tuning: holdfast_store::Tuning::for_drive,
-                always_overwrites_in_place: false,
                 recover: holdfast_replica::recover_in_place,
                 claims: Default::default(),
                 entropy: u64::from(index) << 32,

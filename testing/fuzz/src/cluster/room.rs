@@ -1,4 +1,4 @@
-//! The room that overwrites and flattenings take, with honest nodes and messages that are held back.
+//! The room that flattenings and merges take, with honest nodes and messages that are held back.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -13,8 +13,6 @@ use super::*;
 
 const MIB: usize = 1 << 20;
 const GUEST: ClientId = ClientId(1);
-/// More than half of a drive.
-const DB_BYTES: usize = 16 * MIB;
 
 type Tasks = Vec<(holdfast_block::GroupId, LayerTask)>;
 
@@ -76,7 +74,7 @@ impl Cluster {
     fn write(&mut self, volume: VolumeId, offset: usize, data: &[u8]) {
         for (at, data) in (offset..).step_by(MIB / 4).zip(data.chunks(MIB / 4)) {
             self.submit(volume, writing(at, data));
-            assert_eq!(self.answer().err(), None, "an overwrite is refused at {at}");
+            assert_eq!(self.answer().err(), None, "a write is refused at {at}");
         }
     }
 
@@ -99,82 +97,10 @@ impl Cluster {
             Some(outgoing)
         });
     }
-
-    /// A snapshot that is kept has 1s in the first mebibyte. One that is gone had 2s everywhere. No
-    /// merge begins from now on.
-    fn after_a_backup() -> (Self, VolumeId) {
-        let mut it = Self::healthy();
-        let db = it.volume_of("db", DB_BYTES);
-        it.write(db, 0, &[1; MIB]);
-        it.snapshot("db@kept");
-        it.write(db, MIB, &vec![2; DB_BYTES - MIB]);
-        it.snapshot("db@backup");
-        it.delete_snapshot("db@backup");
-        it.change_tasks(|tasks| tasks.retain(|(_, it)| it.merge.is_none()));
-        (it, db)
-    }
 }
 
 fn writing(offset: usize, data: &[u8]) -> guest::Request {
     guest::Request::Write { offset: offset as u64, data: data.to_vec().into(), fua: true }
-}
-
-#[test]
-fn overwrites_take_no_more_room_once_a_drive_lacks_headroom_and_change_no_snapshot() {
-    let (mut it, db) = Cluster::after_a_backup();
-    // So each later write meets blocks of two layers.
-    (0..DB_BYTES).step_by(MIB / 8).for_each(|at| it.write(db, at + BLOCK_BYTES, &[3; BLOCK_BYTES]));
-    let mut data: Vec<_> = (0..DB_BYTES).map(|at| (at / BLOCK_BYTES) as u8).collect();
-    it.write(db, MIB, &data[MIB..]);
-    it.write(db, 0, &data[..8 * BLOCK_BYTES]);
-    let kept = it.clone_of("db@kept", "kept");
-    it.expect(kept, &[1; MIB]);
-    data[8 * BLOCK_BYTES..MIB].fill(1);
-    (1..8).for_each(|at| data[at * MIB / 8 + BLOCK_BYTES..][..BLOCK_BYTES].fill(3));
-    it.expect(db, &data);
-
-    it.snapshot("db@later");
-    it.write(db, DB_BYTES - BLOCK_BYTES, &[4; BLOCK_BYTES]);
-    let later = it.clone_of("db@later", "later");
-    it.expect(later, &data);
-}
-
-/// The merge has copied the object down, and waits until that is saved before it removes it.
-#[test]
-fn an_overwrite_stays_out_of_an_object_that_is_being_merged() {
-    let (mut it, db) = Cluster::after_a_backup();
-    let mut data = [vec![1; MIB], vec![3; DB_BYTES - MIB]].concat();
-    it.write(db, MIB, &data[MIB..]);
-    it.order(Request::Flatten { name: "db".into() });
-
-    let held = Rc::new(RefCell::new((None, Vec::new())));
-    let shared = held.clone();
-    it.tamper = Box::new(move |from, outgoing| {
-        let (moved, held) = &mut *shared.borrow_mut();
-        let Message::Peer(envelope) = &outgoing.message else { return Some(outgoing) };
-        if let Body::Order { order: Order::Append { operation, .. }, .. } = &envelope.body
-            && let Operation::Set { object, blocks } = operation
-            && object.volume == db
-        {
-            moved.get_or_insert(object.volume_block(blocks[0].0) as usize * BLOCK_BYTES);
-        }
-        if moved.is_none() {
-            return Some(outgoing);
-        }
-        held.push((from, outgoing));
-        None
-    });
-    assert!(it.run_until(Duration::from_secs(5), |_| held.borrow().0.is_some()), "no merge");
-    let offset = held.borrow().0.expect("checked above");
-    data[offset..][..BLOCK_BYTES].fill(4);
-    it.submit(db, writing(offset, &[4; BLOCK_BYTES]));
-    it.run_until(Duration::ZERO, |_| false);
-    it.tamper = Box::new(|_, outgoing| Some(outgoing));
-    it.in_transit.extend(held.take().1);
-    assert_eq!(it.answer().err(), None);
-    it.wait();
-    assert!(!it.show("db").merging);
-    it.expect(db, &data);
 }
 
 /// It had copied everything, but the manager had not heard of that.

@@ -60,21 +60,16 @@ pub struct Auditor {
     rests_until: BTreeMap<&'static str, u64>,
 }
 
-/// Tells one write from another: the checksum of its last block, which covers that block's place. A
-/// primary may cut a write into runs, and choose their layers.
-type Data = holdfast_block::Checksum;
+/// Tells one write from another: where it goes, and the checksum of its first block.
+type Data = (Extent, holdfast_block::Checksum);
 
-fn name_of(payload: &Payload) -> Data {
-    *payload.checksums.last().expect("a write has a block")
-}
-
-/// The first sequence number that each operation was given, and where a write went.
+/// The first sequence number that each operation was given.
 #[derive(Default)]
 struct Numbered {
     epoch: Epoch,
     /// While all copies share a shard, no order crosses the network.
     is_heard_from_start: bool,
-    writes: FxHashMap<Data, (u64, Extent)>,
+    writes: FxHashMap<Data, u64>,
     fences: BTreeMap<(VolumeId, Holder), u64>,
 }
 
@@ -160,7 +155,7 @@ impl Auditor {
                     && (self.records.get(&stream.group))
                         .is_some_and(|record| record.loss_of(stream.volume).is_some());
                 if let Some(payload) = write.payload.as_ref().filter(|_| !is_dropped) {
-                    let data = name_of(payload);
+                    let data = (write.extent, payload.checksums[0]);
                     self.sent.entry(*stream).or_default().push_back((write.number, data));
                 }
                 if let Some(merge) = &write.merge {
@@ -192,7 +187,9 @@ impl Auditor {
         let sent = self.sent.entry(stream).or_default();
         let Some(position) = sent.iter().position(|(own, _)| *own == number) else { return };
         match merge.padding.merge(extent, &padded.bytes, found, merge.has_parents) {
-            Ok(merged) => sent[position].1 = name_of(&Payload::checksummed(key, extent, merged)),
+            Ok(merged) => {
+                sent[position].1 = (extent, Payload::checksummed(key, extent, merged).checksums[0])
+            }
             Err(_) => drop(sent.remove(position)),
         }
     }
@@ -208,10 +205,8 @@ impl Auditor {
                 match operation {
                     _ if numbered.epoch != epoch => {}
                     Operation::Write { extent, payload } => {
-                        numbered
-                            .writes
-                            .entry(name_of(payload))
-                            .or_insert((header.sequence, *extent));
+                        let data = (*extent, payload.checksums[0]);
+                        numbered.writes.entry(data).or_insert(header.sequence);
                     }
                     Operation::Fence { volume, fence } => {
                         numbered.fences.entry((*volume, fence.holder)).or_insert(header.sequence);
@@ -260,11 +255,10 @@ impl Auditor {
                 if let Some((_, data)) = last
                     && let Some(numbered) = numbered(epoch)
                     // No copy can hold what the primary has yet to send.
-                    && let unsent = numbered.is_heard_from_start.then_some((u64::MAX, None))
-                    && let found = numbered.writes.get(&data).map(|&(it, extent)| (it, Some(extent)))
-                    && let Some((sequence, extent)) = found.or(unsent)
+                    && let unsent = numbered.is_heard_from_start.then_some(u64::MAX)
+                    && let Some(sequence) = numbered.writes.get(&data).copied().or(unsent)
                 {
-                    let fact = Fact::Holds(epoch.at(sequence), extent);
+                    let fact = Fact::Holds(epoch.at(sequence), Some(data.0));
                     self.claim("write-durable", group, epoch, fact);
                 }
             }

@@ -158,7 +158,6 @@ impl World {
                     managers,
                     timing: Default::default(),
                     tuning: holdfast_store::Tuning::for_drive,
-                    always_overwrites_in_place: false,
                     recover: holdfast_replica::recover_in_place,
                     claims: Default::default(),
                     entropy,

@@ -2,9 +2,9 @@
 //!
 //! Invariant: they allow all that the grant asks of a gateway, and as little else as they can.
 
-use holdfast_map::{GatewayId, Grant, Permit, Right, Scope, Source, Unshared};
+use holdfast_map::{GatewayId, Grant, Permit, Right, Scope, Source};
 
-use super::{Mirror, VolumeRecord};
+use super::Mirror;
 
 impl Mirror {
     pub fn permits(&self, gateway: GatewayId, grant: &Grant) -> Vec<Permit> {
@@ -44,16 +44,9 @@ impl Mirror {
                 let layers = spec.below.clone().with(spec.layer);
                 let tenure = self.gateways.get(&gateway).map_or(0, |it| it.tenure().since);
                 let (size_bytes, parents) = (spec.size_bytes, volume.history.parents.clone());
-                let (unshared, copies_since) = (unshared(volume), volume.history.copies_since);
-                let scope = Scope {
-                    size_bytes,
-                    layers,
-                    parents,
-                    underlay_shape,
-                    copies_since,
-                    tenure,
-                    unshared,
-                };
+                let copies_since = volume.history.copies_since;
+                let scope =
+                    Scope { size_bytes, layers, parents, underlay_shape, copies_since, tenure };
                 let visitors = grant.visits.visitors.iter().map(|it| it.gateway);
                 (Right::Attachment { generation: grant.generation, scope }, visitors.collect())
             }
@@ -68,12 +61,4 @@ impl Mirror {
         });
         permits
     }
-}
-
-/// Layers form a tree, so a snapshot that reads one of the volume's layers reads all those beneath.
-fn unshared(VolumeRecord { spec, history, .. }: &VolumeRecord) -> Option<Unshared> {
-    let is_shared = |layer| history.snapshots.iter().rev().any(|it| it.layers.contains(layer));
-    let read = history.occupied.iter().rev().filter(|&layer| spec.below.contains(layer));
-    let lowest = read.take_while(|&layer| !is_shared(layer)).last()?;
-    Some(Unshared { top: spec.layer, shape: history.shape, lowest })
 }

@@ -71,7 +71,6 @@ rare_paths! {
     MarkerSpared "trim over nothing in a higher layer",
     TrimUsedReserve "trim that frees data used the reserve",
     TrimWaitedForIndex "trim waited for the index to be read",
-    OverwrittenInPlace "blocks overwritten in a lower layer",
     PaddedWriteMerged "unaligned write merged",
     PaddedWriteDropped "unaligned write left to its gateway",
     WriteRefusedFull "write refused for space",

@@ -69,7 +69,6 @@ fn shard_on(server: &str, claims: &Claims, index: u16) -> Shard {
         managers: vec![ManagerId(0)],
         timing: Timing::default(),
         tuning: holdfast_store::Tuning::for_drive,
-        always_overwrites_in_place: false,
         recover: holdfast_replica::recover_in_place,
         claims: claims.clone(),
         entropy: 1 + (u64::from(index) << 32),

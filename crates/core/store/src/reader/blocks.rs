@@ -11,7 +11,7 @@ use crate::disk::slot::Slot;
 use crate::io::{Fetched, Finished, Want};
 use crate::store::State;
 use crate::tree::{Arrival, Awaited, Lookup, Waiter};
-use crate::{Event, FoundIn, Read};
+use crate::{Event, Read};
 
 /// A read that waits for nodes.
 pub struct Locating {
@@ -26,7 +26,8 @@ pub struct Loading {
     token: u64,
     era: Era,
     blocks: Vec<Block>,
-    layers: FoundIn,
+    /// The layer that each block comes from.
+    layers: SmallVec<[LayerId; 4]>,
 }
 
 pub fn start(state: &mut State, read: Read, below: &Layers) {
@@ -110,5 +111,5 @@ fn answer(
     let lost_in = found().filter(|(it, _)| **it == Content::Lost).map(|(_, layer)| layer).collect();
     let top_layer = found().filter(|(it, _)| **it != Content::Absent).map(|(_, layer)| layer).max();
     state.reader.eras.leave(era);
-    state.events.push_back(Event::Read { token, blocks, lost_in, top_layer, found_in: layers });
+    state.events.push_back(Event::Read { token, blocks, lost_in, top_layer });
 }

@@ -49,10 +49,6 @@ enum Step {
     Listing {
         id: u64,
     },
-    /// Until this copy has applied the last write that may have gone into the object.
-    Taking {
-        after: u64,
-    },
     Reading {
         id: u64,
         was_repaired: bool,
@@ -126,7 +122,6 @@ impl LayerMerger {
                     Some(step) => step,
                     None => return false,
                 },
-                Step::Taking { after } if *after <= sequencer.applied(cx) => self.read(cx, false),
                 Step::Repairing if !damage.is_repairing(self.pass.objects[0]) => {
                     self.read(cx, true)
                 }
@@ -162,9 +157,6 @@ impl LayerMerger {
                     let is_a_copy = matches!(self.merge, LayerMerge::DropCopies(_));
                     cx.count(if is_a_copy { Rare::CopyDropped } else { Rare::ObjectPruned });
                     sequencer.append(cx, Operation::Prune { object }, Origin::Group);
-                    if sequencer.moving.take().is_some() {
-                        sequencer.last_moved = sequencer.last;
-                    }
                     self.slot = None;
                     let is_batched = !sequencer.last.is_multiple_of(PRUNES_AT_ONCE);
                     if is_batched {
@@ -179,14 +171,13 @@ impl LayerMerger {
     }
 
     /// `None` while guests leave no time for it.
-    fn next(&mut self, cx: &mut Context, sequencer: &mut Sequencer) -> Option<Step> {
+    fn next(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Step> {
         if !self.pass.objects.is_empty() {
             if !matches!(self.merge, LayerMerge::Merge(_)) {
                 return Some(Step::Pruning { after: 0 });
             }
             self.slot = Some(cx.local.pace.try_merge(cx.shared.now)?);
-            sequencer.moving = Some(self.pass.objects[0]);
-            return Some(Step::Taking { after: sequencer.last_in_place });
+            return Some(self.read(cx, false));
         }
         if !self.pass.is_listed {
             let (id, group) = (cx.shared.nonce(), cx.group());

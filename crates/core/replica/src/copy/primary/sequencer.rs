@@ -44,12 +44,6 @@ pub struct Sequencer {
     map_version: Option<MapVersion>,
     /// Only a lone survivor has one. It has no followers, and numbers nothing.
     pub manager_lease: Option<ManagerLease>,
-    /// The object that a merge is moving down, from before it reads it until it has removed it.
-    pub moving: Option<ObjectKey>,
-    /// The last operation that removed such an object.
-    pub last_moved: u64,
-    /// The last that wrote [in a lower layer](super::in_place), which a merge must not miss.
-    pub last_in_place: u64,
 }
 
 /// Whom to tell about an operation.
@@ -99,9 +93,6 @@ impl Sequencer {
             lease_asked: None,
             map_version: None,
             manager_lease: None,
-            moving: None,
-            last_moved: 0,
-            last_in_place: 0,
         }
     }
 
@@ -157,11 +148,6 @@ impl Sequencer {
 
     pub fn lacks_headroom(&self) -> bool {
         self.awaited().any(|progress| progress.ack.lacks_headroom)
-    }
-
-    /// Whether a merge is moving anything at the object's place, in whatever layer.
-    pub fn is_being_merged(&self, object: ObjectKey) -> bool {
-        self.moving.is_some_and(|it| (it.volume, it.index) == (object.volume, object.index))
     }
 
     /// The last operation that is in this copy's store.

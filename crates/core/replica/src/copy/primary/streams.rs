@@ -16,7 +16,6 @@ use holdfast_wire::stream::{
 
 use super::copy_ups::CopyUps;
 use super::fences::Fences;
-use super::in_place::Placement;
 use super::need::{Beneath, Need, Survey};
 use super::padded_write;
 use super::reads::GuestRead;
@@ -82,8 +81,6 @@ pub struct Stream {
     beneath: Option<Beneath>,
     /// The same, if it is a trim and room is short.
     survey: Option<Survey>,
-    /// The same, if it has data.
-    placement: Placement,
     copy_ups: CopyUps,
     /// The group's operation that is this stream's latest write, or else `opened_after`.
     last_numbered: u64,
@@ -106,12 +103,12 @@ enum State {
 
 impl Stream {
     fn take_first(&mut self) -> Write {
-        (self.beneath, self.survey, self.placement) = (None, None, Placement::Own);
+        (self.beneath, self.survey) = (None, None);
         self.queue.pop_front().expect("the caller looked at it")
     }
 
     /// Of the first in the queue. `None` while it waits for the store.
-    fn need(&mut self, cx: &mut Context, sequencer: &Sequencer, fences: &Fences) -> Option<Need> {
+    fn need(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Need> {
         let write = self.queue.front().filter(|write| write.merge.is_none())?;
         let has_markers =
             || self.copy_ups.proven.get(&write.number).is_some_and(|it| !it.markers.is_empty());
@@ -133,9 +130,6 @@ impl Stream {
                 }
                 None
             }
-            (need @ Some(Need::Data { .. }), _) => need.filter(|_| {
-                self.placement.advance(cx, (sequencer, fences), &self.scope, write.extent)
-            }),
             (need, _) => need,
         }
     }
@@ -376,7 +370,6 @@ impl Streams {
             queue: VecDeque::new(),
             beneath: None,
             survey: None,
-            placement: Placement::Own,
             copy_ups: CopyUps::default(),
             last_numbered: sequencer.last,
             received: 0,
@@ -492,19 +485,6 @@ impl Streams {
         })
     }
 
-    /// False if no write asked for that read.
-    pub fn handle_placements_read(
-        &mut self,
-        id: u64,
-        blocks: &[Block],
-        found_in: &[LayerId],
-    ) -> bool {
-        self.turns.iter().any(|volume| {
-            let stream = self.streams.get_mut(volume);
-            stream.is_some_and(|it| it.placement.handle_answer(id, blocks, found_in))
-        })
-    }
-
     fn take_turns(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &Fences) {
         // Volumes that have had to pass since the last write went out.
         let mut passed = 0;
@@ -516,7 +496,7 @@ impl Streams {
             if stream.queue.is_empty() {
                 continue;
             }
-            let Some(need) = stream.need(cx, sequencer, fences) else {
+            let Some(need) = stream.need(cx, sequencer) else {
                 self.turns.push_back(volume);
                 passed += 1;
                 continue;
@@ -637,7 +617,6 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
 }
 
 fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
-    let placement = std::mem::take(&mut stream.placement);
     let write = stream.take_first();
     let blocks = window_cost(&write);
     need.charge_to_reserve(cx, sequencer, &write);
@@ -648,7 +627,7 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
     assert!(stream.state == State::Open, "only a stream that is fenced in may write");
     assert_eq!(extent.object.volume, stream.id.volume, "a stream writes only its own volume");
     let operation = match (payload, need) {
-        (Some(payload), Need::Data { .. }) => placement.split(cx, sequencer, extent, payload),
+        (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
         (None, Need::LossMarkers { blocks }) => {
             cx.count(Rare::LossCopiedUp);
             markers.retain(|&(index, _)| blocks.contains(index));

@@ -28,7 +28,7 @@ activates again in every attempt, so none ever did, and the group waited for an 
 | Go on with a new kind of marker, for a write that no guest can have read | The block beneath can be believed only from two copies, so the first to return could not catch up until the second had. Every copy would have to take it at one point in the order of writes. And the survivor would have to overwrite a block whose read error may pass. |
 | End the wait after the grace period | A copy that returned later would be overwritten as before. |
 
-**Tests.** `testing/model/src/tails.rs` fails without any one of four rules. The simulator's `story/tails.rs` plays the three cases, and one in which the other copies are
+**Tests.** `testing/model/src/tails.rs` fails without any one of four rules. The simulator's profile `tails` plays the three cases, and one in which the other copies are
 destroyed. The planted bugs are `tail-is-not-checked`, `copies-are-dropped-before-the-tail`, `damaged-survivor-goes-on`, `grace-gives-a-tail-up` and `dropped-copy-seconds-no-fallback`.
 The test that showed the bug insisted that the survivor goes on, which is now the bug, so its replacement waits as long and then lets the others return. The unit test of a
 recruit that becomes a witness now has that recruit answer first.
@@ -39,3 +39,6 @@ when going on would have been harmless. If only one of the copies that return la
 
 **What is left.** A drive that goes dark while it is being drained counts as given up. A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
 write that it loses on every drive.
+
+**The review** rotted only a part of the tail, brought the other drives back in any order, and restarted servers meanwhile. None of 80 seeds lost a block, and 44 of them met the damage. With `tail-is-not-checked`, 7 of 20 did.
+It found the changed tests as strict as before.

@@ -8,6 +8,7 @@ use holdfast_block::{
     Payload, Version, VolumeId,
 };
 use holdfast_drive::{DriveError, SyncMethod};
+use serde::{Deserialize, Serialize};
 
 /// Whose drive this is. Fixed by the format.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +60,16 @@ pub enum Change {
     DropGroup,
 }
 
+/// What comes with a change that may yet be taken back.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unsettled {
+    /// The group's earlier changes are settled up to here.
+    pub settled: Version,
+    /// Given if the blocks that it covers may lack the writes after this one. It is then taken back only
+    /// for a caller that wants none of those.
+    pub complete_through: Option<Version>,
+}
+
 pub const MAX_METADATA_BYTES: usize = 96;
 
 /// A submitted change's place in the store's order. Meaningless after a restart.
@@ -104,9 +115,6 @@ pub struct Space {
     pub reclaiming: bool,
 }
 
-/// The layer that each block of a read comes from. For an absent one, it is the object's own.
-pub type FoundIn = smallvec::SmallVec<[LayerId; 4]>;
-
 /// Reads blocks as they are at the call, whatever is submitted afterwards.
 #[derive(Clone, Copy, Debug)]
 pub struct Read {
@@ -146,13 +154,7 @@ pub enum Event {
     /// One block for each index asked for, ascending. Data has been verified; a block that fails
     /// is `Content::Lost`, and `lost_in` has the layers of such blocks. Writing or restoring one
     /// repairs it. `top_layer` is the highest layer that any of the blocks came from.
-    Read {
-        token: u64,
-        blocks: Vec<Block>,
-        lost_in: Layers,
-        top_layer: Option<LayerId>,
-        found_in: FoundIn,
-    },
+    Read { token: u64, blocks: Vec<Block>, lost_in: Layers, top_layer: Option<LayerId> },
     /// `more` says that the listing stopped early, after the last of `objects`.
     Listed { token: u64, objects: Vec<ObjectKey>, more: bool },
     /// The store does nothing more. Reads in flight are never answered.

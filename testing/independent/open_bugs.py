@@ -6,5 +6,4 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
     "cut-off-write": "the block beneath an unsaved write dies with the other copies (B1)",
-    "full-drives-are-named": "`status` often names no full drive while a guest is being refused (C10)",
 }

@@ -5,6 +5,7 @@
 //! up stop well before that, and so leave headroom for guests. The last of the reserve is only for
 //! what makes room, so a full drive can always be emptied.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const ROOM_FOR_A_WRITE: u64 = 2 * MAX_WRITE_BLOCKS as u64;
 /// Each is enough for several trims, which give back more than they took.
 const LAST_BLOCKS: u64 = 4;
 
+/// Longer than the time between two reports.
+const FULL_REPORTED_FOR: Duration = Duration::from_secs(3);
 const MOST_REPORTED: usize = 1024;
 const TRIM_REPORTED_FOR: Duration = Duration::from_secs(10);
 
@@ -72,6 +75,8 @@ pub struct Reservations {
     short_since: Option<Time>,
     /// That has lasted so long that the credits still outstanding will not be handed back.
     are_credits_stuck: bool,
+    /// When a primary was last told that it is full.
+    full_at: Cell<Option<Time>>,
     /// In the groups that this drive leads: the markers, or the blocks of resends, that each volume has
     /// been allowed out of the copies' reserves since they last had plenty of room.
     pub reserve_used: BTreeMap<GroupId, BTreeMap<(VolumeId, Tier), u64>>,
@@ -83,6 +88,21 @@ impl Reservations {
     /// For new writes whose room has been granted already.
     pub fn room(&self, space: Space) -> Room {
         self.room_for(space, 0)
+    }
+
+    /// The same, for an ack. Guests' writes are refused on the strength of that.
+    pub fn tell_room(&self, now: Time, space: Space) -> Room {
+        let room = self.room(space);
+        if room == Room::Full {
+            self.full_at.set(Some(now));
+        }
+        room
+    }
+
+    /// For the drive's report. At the brim, room comes and goes many times between two of those.
+    pub fn has_been_full(&self, now: Time, space: Space) -> bool {
+        let is_recent = self.full_at.get().is_some_and(|at| now - at < FULL_REPORTED_FOR);
+        self.is_full(space) || (is_recent && self.headroom(space) != Headroom::Enough)
     }
 
     /// What `room` would say if this much more were granted.
@@ -281,6 +301,17 @@ mod tests {
             assert!(capacity < 8192 || for_merges >= OBJECT_BLOCKS.into());
             assert!(Tier::Syncs.must_leave(it) <= Tier::Resends.must_leave(it));
         }
+    }
+
+    #[test]
+    fn a_drive_that_refuses_writes_between_its_reports_is_reported_as_full() {
+        let (reservations, full) = (Reservations::default(), with_writable(0));
+        let (reclaiming, soon) = (Space { reclaiming: true, ..full }, Time(0) + PATIENCE);
+        assert!(!reservations.has_been_full(Time(0), reclaiming));
+        assert_eq!(reservations.tell_room(Time(0), full), Room::Full);
+        assert!(reservations.has_been_full(soon, reclaiming));
+        assert!(!reservations.has_been_full(soon, with_writable(CAPACITY / 2)));
+        assert!(!reservations.has_been_full(Time(0) + FULL_REPORTED_FOR, reclaiming));
     }
 
     #[test]

@@ -26,4 +26,4 @@ its server, as when a whole control group is, or if closing the hung drive itsel
 **Once in three later runs**, on a busy machine, the script stopped before its second half with "the server does not start with threads". It says that too if the server has started and the cluster
 is not healthy within 90 s. It did not recur in 15 runs, and no log was kept. We did bring it about by making the script's device, which is served through FUSE, slow while it still had copies: the drive is then
 rightly left out as limping, for ten minutes. Holding up the old process's last request did not bring it about. So the fault was probably the script's.
-Eight more runs, on a machine with three to five times as much work as cores and with [write probes](bug-idle-drive-hangs-on-writes.md), all said kept.
+Eight more runs, on a machine with three to four times as much work as cores and with [write probes](bug-idle-drive-hangs-on-writes.md), all said kept.

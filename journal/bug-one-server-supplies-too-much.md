@@ -10,7 +10,7 @@ Harrowgate), it has the third member of some groups become the next to lead (`sp
 
 **Tests.** `no_server_supplies_too_much_of_the_rebuild_of_one_that_it_has_many_groups_in_common_with` builds the state in a second, and catches the planted bug `supplies-stay-uneven`.
 `harrowgates_last_three_eventful_months` passed its one run, which took 50 minutes, so it stays out of the suite. The busiest server supplied 15 copies until the rack was lost, and 17 after it. That run was made before the
-[last change to how rebuilds share a swap](bug-rebuilds-are-given-the-same-room.md).
+[last change to how rebuilds share a swap](bug-rebuilds-are-given-the-same-room.md). A later run [failed in another way](bug-new-servers-stay-empty.md).
 
 **The review**, by reading, found no way for it to go in circles with the other changes of order.
 

@@ -400,8 +400,9 @@ fn harrowgates_year() {
 }
 
 #[test]
-#[ignore = "takes an hour; see journal/copysets.md"]
-fn harrowgates_last_three_eventful_months() {
+#[ignore = "takes half an hour or more; see journal/bug-new-servers-stay-empty.md"]
+#[should_panic(expected = "outcome.fullest < 1.1")]
+fn known_bug_harrowgates_last_three_eventful_months() {
     at_full_size([6, 9, 12].into_iter());
 }
 

@@ -62,6 +62,24 @@ impl<'a> World<'a> {
         self.calm()
     }
 
+    /// A primary cannot drop a dark copy without etcd, so it stays in one round. The other follower's drive
+    /// hangs for a while, which ends its promise, and it must not promise the same round again.
+    pub(super) fn outbid_a_round(&mut self) -> Result<(), Failure> {
+        self.await_balance()?;
+        self.work()?;
+        let primary = self.first_group().primary;
+        let mut cast = [0, 1, 2];
+        cast.sort_by_key(|&slot| self.drive_in(slot) != Some(primary));
+        let step = self.silence() * 12 + millis(1000);
+        self.cut_for(self.machines_of(Role::Etcd)[0], step * 3);
+        self.cut_for(cast[2], step * 3);
+        self.nemesis.guests_rest = false;
+        self.prod_guests();
+        self.run_for(step)?;
+        self.afflict(cast[1], Faults::hung(), step);
+        self.calm()
+    }
+
     pub(super) fn first_group(&self) -> GroupRecord {
         let group = self.disks[0].info.groups[0];
         self.groups().into_iter().find(|record| record.id == group).expect("a manager runs")

@@ -7,13 +7,15 @@
 use holdfast_checker::Request;
 use holdfast_gateway::{GuestId, Host, Program};
 use holdfast_manager::api::{self, Attach, VolumeInfo};
+use holdfast_map::Move;
 
+use super::PATIENCE;
 use super::snapshots::Deed;
 use crate::Failure;
 use crate::dice::{micros, millis};
-use crate::guest::{Guest, Part};
+use crate::guest::{Guest, Part, Workload};
 use crate::trace::trace;
-use crate::world::{MachineId, Role, World};
+use crate::world::{Core, MachineId, Role, World};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Ending {
@@ -115,6 +117,37 @@ impl World<'_> {
         Ok(if ending == Ending::Forced { "forced" } else { "finished" })
     }
 
+    /// The destination's guest dies just as its gateway takes the volume, so the source must get it back.
+    pub(super) fn take_a_volume_back(&mut self) -> Result<(), Failure> {
+        while self.disks.last().is_some_and(|it| it.remote) {
+            let workload = Workload::tiny(&mut self.dice);
+            self.create_volume(workload)?;
+        }
+        self.quiesce()?;
+        let disk = self.disks.len() - 1;
+        let from = self.disks[disk].host.expect("it is attached");
+        let to = self.machines_of(Role::Gateway).into_iter().find(|&it| it != from);
+        let to = to.expect("there are two gateways");
+        self.invite(disk, to)?;
+        let source = self.guests().find(|it| it.disk == disk).expect("it has a guest").id;
+        let destination = self.add_guest(disk, to, Part::Incoming);
+        self.run_for(self.silence())?;
+        let migration = Migration { disk, from, to, source, destination };
+        self.switch_over(migration, true)?;
+        let write = self.disks[disk].workload.write(&mut self.dice);
+        self.tell(destination, [write]);
+        let pid = self.lane_of(disk, to);
+        self.run_until(PATIENCE, |world| {
+            let Some(Core::Lane(lane)) = &world.processes[pid].core else { return false };
+            lane.report().volumes.iter().any(|it| it.step == Some(Move::Take))
+        })?;
+        // Until etcd has that, but the gateway has yet to hear so.
+        let revision = self.etcd.contents.revision();
+        self.run_until(PATIENCE, |world| world.etcd.contents.revision() > revision)?;
+        self.go_back_to_the_source(migration)?;
+        self.calm()
+    }
+
     /// Only a destination that has been refused for starting first is started again.
     fn end_early_start(&mut self, migration: Migration) -> Result<(), Failure> {
         let mut was_refused = false;
@@ -203,11 +236,15 @@ impl World<'_> {
 
     /// The source must get the volume back, unless the destination may have written.
     fn abandon(&mut self, migration: Migration) -> Result<&'static str, Failure> {
-        let Migration { disk, from, to, source, destination } = migration;
-        let write = self.disks[disk].workload.write(&mut self.dice);
-        self.tell(destination, [write]);
+        let write = self.disks[migration.disk].workload.write(&mut self.dice);
+        self.tell(migration.destination, [write]);
         let gap = self.dice.span(micros(100), self.scenario.physics.etcd * 8 + millis(5));
         self.run_for(gap)?;
+        self.go_back_to_the_source(migration)
+    }
+
+    fn go_back_to_the_source(&mut self, migration: Migration) -> Result<&'static str, Failure> {
+        let Migration { disk, from, to, source, destination } = migration;
         let pid = self.lane_of(disk, to);
         let has_moved =
             self.generation_at(pid, disk).is_none_or(|it| it > self.disks[disk].info.generation);

@@ -36,4 +36,4 @@ In one run with 6 MB/s into one server of six, `status` named the server, but co
 [The guide](../docs/operating/limping.md) aims for twice the calm's. We could not repeat that. The simulator's story of a link that is thin only inwards keeps to the aim.
 With real processes in network namespaces, the server was left out after 3 s and no group changed again. p99 went from 97 to 183 ms, but the host was so busy
 that this shows little. On a quiet machine, [six runs](bug-limping-witnesses.md) with a link of that speed each kept p99 within 1.2 times the calm's.
-The one bad run was on older code, and its cause was never found.
+The one bad run was on older code. [A likely cause](bug-thin-link-is-waited-for.md) has since been found and fixed.

@@ -11,7 +11,7 @@ use holdfast_map::GroupRecord;
 use super::limps::{GRACE, MOST_MEMBER_CHANGES};
 use crate::Failure;
 use crate::dice::{micros, millis};
-use crate::world::{Limp, Role, World};
+use crate::world::{Limp, Pauses, Role, World};
 
 impl World<'_> {
     /// A drain keeps changing groups' records, and one of a group's drives is struck just after a change.
@@ -47,6 +47,11 @@ impl World<'_> {
         let (server, rack) = self.path_with_writes();
         let bytes_per_second = Some(self.dice.within(128..=1024) << 10);
         match self.scenario.seed % 3 {
+            _ if self.scenario.seed % 12 == 10 => {
+                self.put_another_rack_on_probation(server)?;
+                let limp = Limp { bytes_per_second, is_thin_only_inwards: true, ..Limp::default() };
+                self.outlast(server, limp, calm)?
+            }
             0 => {
                 let limp = Limp { bytes_per_second, only_towards: Some(rack), ..Limp::default() };
                 self.outlast(server, limp, calm)?
@@ -69,6 +74,20 @@ impl World<'_> {
         })?;
         self.tally.add("judged", "probations-among-erratic-drives", 1);
         self.recover()
+    }
+
+    /// A server that shares groups with this one has had a mild limp, and has yet to be let back.
+    fn put_another_rack_on_probation(&mut self, server: usize) -> Result<(), Failure> {
+        let (rack, mut others) = (self.rack_of(server), self.machines_of(Role::Server));
+        others.retain(|it| !rack.contains(it));
+        let other = self.dice.pick(&others);
+        self.machines[other].limp.pauses = Some(Pauses { length: millis(20), every: millis(100) });
+        self.run_for(GRACE)?;
+        self.machines[other].limp = Limp::default();
+        let is_out = self.groups().iter().any(|group| group.on_probation.is_some());
+        self.tally.add("judged", "thin-links-beside-a-probation", u64::from(is_out));
+        self.auditor.forget_member_changes();
+        Ok(())
     }
 
     /// A copy that is dropped for a full link must not fill it again by catching up, over and over.

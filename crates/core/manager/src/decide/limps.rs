@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::DriveId;
-use holdfast_map::GroupRecord;
+use holdfast_map::{GroupRecord, MIN_COUNTED, Member};
 use holdfast_wire::control::Headroom;
 
-use crate::Config;
 use crate::fleet::View;
 use crate::limps::{Finding, WINDOW};
 use crate::mirror::{Edit, Limp, Limper, Mirror, Notices, Record};
+use crate::{COPIES, Config};
 
 /// Whoever has come back this often, only to limp again, has a limp that a probation does not show.
 const MOST_RELAPSES: u32 = 4;
@@ -25,17 +25,24 @@ const PATH_PROBATIONS: u32 = 30;
 /// The same goes for a drive whose copies have all been rebuilt elsewhere because it kept limping.
 const EMPTIED_FOR: Duration = Duration::from_secs(24 * 3600);
 const MOST_PATHS: usize = 256;
+/// A probation is cut short for the sake of a limp that is this many times as grave. None begins beside
+/// one that is half that, so that managers who measure a little differently do not undo each other's work.
+const GRAVER: u32 = 4;
 
 /// Adds the newly convicted to the notices, and removes those that have served their probation.
 pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
     let (map, heard) = (view.map, &view.fleet.limps);
     let mut limps = map.notices.limps.clone();
     limps.retain(|&limper, _| !time_left(view, config, limper).is_zero());
+    limps.retain(|&limper, limp| {
+        limp.relapses >= MOST_RELAPSES || !is_in_the_way(view, limper, GRAVER)
+    });
     let mut quota = None;
     for &Finding { limper, evidence, .. } in heard.convicted() {
         if !is_covered(map, &map.notices.limps, limper)
             && !is_covered(map, &limps, limper)
             && !limps.keys().any(|&noted| is_path_from(map, limper, noted))
+            && !is_in_the_way(view, limper, GRAVER / 2)
             && quota.get_or_insert_with(|| Quota::left(map, &limps)).take(map, limper)
         {
             let last = heard.probation(limper);
@@ -48,6 +55,26 @@ pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
     }
     (limps != map.notices.limps)
         .then(|| map.put(Record::Notices(Notices { limps, ..map.notices.clone() })))
+}
+
+/// Whether some group waits for a limper that is `times` as grave, and could do without that one instead.
+/// A group can spare only one copy. Once it has left the other out, this one may be convicted again.
+fn is_in_the_way(view: View, limper: Limper, times: u32) -> bool {
+    let (map, heard) = (view.map, &view.fleet.limps);
+    let least = heard.gravity(map, limper) * times;
+    let is_graver = |other| {
+        !limper.explains(map, other)
+            && map.notices.limps.contains_key(&other)
+            && heard.gravity(map, other) > least
+    };
+    let waits_for_worse = |group: &GroupRecord, own| {
+        let others = || group.counted().filter(move |&it| it != own);
+        others().count() >= MIN_COUNTED
+            && group.on_probation.is_none_or(|it| it == own)
+            && others().flat_map(|it| map.limpers_over(it)).any(is_graver)
+    };
+    let mut drives = map.drives_of(limper);
+    drives.any(|own| map.groups_on(own).any(|id| waits_for_worse(&map.groups[&id], own)))
 }
 
 /// For how much longer it must do well before it is trusted again.
@@ -157,10 +184,13 @@ pub fn grace(config: &Config) -> Duration {
 /// once the third leads. The primary hands over to the first member by itself.
 pub fn avoid_slow_paths(map: &Mirror, group: &mut GroupRecord) {
     let is_clear = |drive| !map.leads_over_a_slow_path(group, drive);
-    if is_clear(group.members[0].drive) || !map.summary(group.id).is_regular {
+    // A copy that has been dropped for a slow path may never catch up over it.
+    let is_settled = group.members.len() == COPIES && group.excused.is_empty();
+    if is_clear(group.members[0].drive) || !is_settled {
         return;
     }
-    if let Some(position) = group.members.iter().position(|member| is_clear(member.drive)) {
+    let may_lead = |member: &Member| group.counts(member.drive) && is_clear(member.drive);
+    if let Some(position) = group.members.iter().position(may_lead) {
         group.members.swap(0, position);
     }
 }

@@ -75,7 +75,7 @@ impl Pool {
                 Limper::Drive(_) => 1,
                 Limper::Path { .. } => 2,
             };
-            (kind, std::cmp::Reverse(evidence.late_by * evidence.per_mille.into()))
+            (kind, std::cmp::Reverse(evidence.gravity()))
         });
 
         self.drives.retain(|_, series| series.begin_round());

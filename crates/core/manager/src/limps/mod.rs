@@ -119,6 +119,12 @@ impl Limps {
         self.probation(limper).is_some_and(|it| self.round_ends <= it.clean_since + WINDOW + ROUND)
     }
 
+    /// By the last round's findings, which tell more than the notice does of a limp that has gone on.
+    pub fn gravity(&self, map: &Mirror, limper: Limper) -> Duration {
+        let own = self.findings.iter().filter(|it| limper.explains(map, it.limper));
+        own.map(|it| it.evidence.gravity()).max().unwrap_or_default()
+    }
+
     /// The present probation, or else the last.
     pub fn probation(&self, limper: Limper) -> Option<Probation> {
         self.probations.get(&limper).copied()

@@ -39,6 +39,13 @@ pub struct Evidence {
     pub peers_per_mille: u16,
 }
 
+impl Evidence {
+    /// Rises with how often writes are late, and by how much.
+    pub fn gravity(self) -> Duration {
+        self.late_by * self.per_mille.into()
+    }
+}
+
 impl Limper {
     /// Whether the lateness of `other` may be only a symptom of this one's.
     pub fn explains(self, map: &Mirror, other: Self) -> bool {

@@ -1,7 +1,7 @@
 //! Who is blamed for lateness, and what follows. The reports here are made up.
 
 use holdfast_manager::api::{Duty, LimpAction, LimpKind, Place, PlaceKind, Request};
-use holdfast_map::{Endpoint, GatewayId, LaneId, RackId};
+use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, RackId};
 use holdfast_wire::control::{Headroom, ToManager};
 use holdfast_wire::lateness::{Lateness, LatenessReport, Stage};
 
@@ -343,4 +343,65 @@ fn with_nowhere_else_to_go_a_limping_copy_stays_a_member() {
     let mut world = World::healthy(3, 3, 2);
     run(&mut world, GRACE_S + 25, &server0_limps);
     assert_eq!(world.most_members(), 3);
+}
+
+#[test]
+fn a_probation_is_cut_short_for_a_far_graver_limp_in_the_same_groups() {
+    const GRAVE: Stage = Stage { took: [100; 6], late: [100; 6] };
+    let mut world = World::healthy(3, 6, 1);
+    let mild = |_, to, _| only_if(to == 0, SLOW_DRIVE);
+    run(&mut world, 10, &mild);
+    let [first, second] = [0, 1].map(|server| world.servers[server].bays[0].drive);
+    let is_shared = |it: &GroupRecord| it.on_probation == Some(first) && it.counts(second);
+    assert!(world.groups().iter().any(is_shared));
+    let both = |from, to, bay| match to {
+        1 => Lateness { in_drive: GRAVE, ..PUNCTUAL },
+        _ => mild(from, to, bay),
+    };
+    run(&mut world, 10, &both);
+    assert!(world.groups().iter().all(|it| !it.awaits(second)));
+    // The first is soon left out again, wherever it can be spared.
+    run(&mut world, 20, &both);
+    let settled = world.groups();
+    assert!(settled.iter().all(|it| !it.counts(first) || it.on_probation == Some(second)));
+    run(&mut world, 20, &both);
+    assert_eq!(world.groups(), settled);
+}
+
+#[test]
+fn a_group_that_has_dropped_a_copy_for_a_slow_path_is_led_from_its_third_rack_too() {
+    let mut world = World::healthy(3, 6, 1);
+    let drive = world.servers[1].bays[0].drive;
+    world.script.slow_catch_up = true;
+    world.servers[1].up = false;
+    world.run(5);
+    world.servers[1].up = true;
+    run(&mut world, 15, &|from, to, _| only_if(from % 3 == 0 && to == 1, SLOW_WAY));
+    for group in world.groups().iter().filter(|it| it.member(drive).is_some()) {
+        assert!(!group.counts(drive));
+        assert_eq!(group.members[0].drive.0 / 256 % 3, 2, "{group:?}");
+    }
+}
+
+/// The milder limper is slow to catch up, so its groups go on counting the graver one for a while.
+#[test]
+fn no_probation_begins_in_the_way_of_a_graver_limp() {
+    const GRAVE: Stage = Stage { took: [100; 6], late: [100; 6] };
+    let mut world = World::healthy(3, 6, 1);
+    // Its server is convicted first. The same evidence must not then convict its drive.
+    let mild = |from, to, _| match to {
+        0 if from != 0 => Lateness { in_drive: LATE, on_the_way: LATE, ..PUNCTUAL },
+        _ => PUNCTUAL,
+    };
+    run(&mut world, 10, &mild);
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+    world.script.slow_catch_up = true;
+    let both = |from, to, bay| match to {
+        1 => Lateness { in_drive: GRAVE, ..PUNCTUAL },
+        _ => mild(from, to, bay),
+    };
+    run(&mut world, 10, &both);
+    let settled = world.groups();
+    run(&mut world, 10, &both);
+    assert_eq!(world.groups(), settled);
 }

@@ -1,0 +1,29 @@
+# Commits stayed slow behind a thin link that had been found
+
+**How it showed.** In [one run](bug-failovers-feed-themselves.md#a-thin-link), `status` named the server behind a thin link, but commit p99 was still 490 ms from 10 to 30 s later. No logs were kept.
+
+**What did not reproduce it.** 84 simulated runs with a thin link, in which the link also overflowed, a drain or a restart was under way, or the catch-ups were large.
+
+**What did.** Another server that is still on probation. Other runs with a thin link had seen a sound drive or server blamed as well, which [hiccups can explain](bug-hiccups-pass-for-a-limp.md).
+With that, p99 was 0.6 to 4.9 s in 3 seeds of 6, against under 9 ms in the calm. We cannot prove that this is what happened in the first run.
+
+**The cause.** A group can spare only one copy, and kept out whichever had come first. So it waited for a server that was seconds late, until one that had long been cured had served its 32 s.
+
+**The fix.** A probation is cut short if one of its groups waits for a limper that is four times as grave, by the latest evidence. If the first still limps, it is convicted again, and left out wherever the other is not.
+
+**The attempts that failed.** The evidence in the notices cannot rank them, since it is from the moment of the verdict, when a thin link may show only 4% of late writes. And at first nothing kept the same evidence from
+beginning another probation at once, so a group changed members 13 times in three seconds.
+
+**Tests.** `a_thin_link_is_left_out_although_another_server_is_on_probation` in the simulator, `a_probation_is_cut_short_for_a_far_graver_limp_in_the_same_groups` and `no_probation_begins_in_the_way_of_a_graver_limp`. The planted bugs are
+`first-limper-keeps-its-place` and `limper-returns-to-the-way`.
+
+**The cost.** The milder limper is counted again in all its groups for up to 13 s, and that counts as one of its four relapses. A group with two limpers of about the same gravity still waits for one.
+
+## A thin link that passed for a path for ever
+
+**How it showed.** In seed 9200816 of `limp`, a server was dropped from all its groups within a second, and every one was then led from the same rack. Guests were served, but those groups stayed on two copies and a witness, and were never rebuilt.
+
+**The cause.** One rack's word convicts only a path. That should move the primaries, so that a second rack can time the server. But only groups with three counted copies were moved. A copy that had been dropped for a real slow path could not catch up either.
+
+**The fix.** A group that has dropped a copy is led from its third rack too. The test is `a_group_that_has_dropped_a_copy_for_a_slow_path_is_led_from_its_third_rack_too`, with the planted bug `short-group-keeps-its-slow-path`.
+It costs such a group one handover.

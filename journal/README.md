@@ -189,7 +189,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
 - [Status said to overwrite good data when a snapshot had lost a block](bug-status-confuses-layers.md)
-- [Overwrites outran a merge, and were refused](bug-overwrites-outrun-a-merge.md)
+- [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
@@ -239,6 +239,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Status said to overwrite a block that a drive still held](bug-status-says-to-overwrite-before-asking.md)
 - [Strangers grew a gateway by a gigabyte](bug-strangers-swell-a-gateway.md)
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
+- [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)

@@ -22,3 +22,8 @@ and `hiccups_with_quick_writes_between_them_make_no_spell`. Each has a planted b
 for half a minute. That was so in 2 of 272 runs of 15 s, as in 2 of 146 before. A witness takes its place meanwhile.
 
 **The review**, by reading, found no flaw. The story of slow gateways now passes over a lead that goes to a drive which a move has just put first, and is otherwise as strict.
+
+## The rest of the review of the statistics
+
+The allowance for [clocks that differ](bug-limping-leader-is-timed-by-nobody.md) is right for rates within 20% of each other. It hides a slow link from a primary's own timings only if that adds less than a quarter of the drive's time, and followers'
+lateness does not use it. Two more bugs are [in an entry of their own](bug-thin-link-is-waited-for.md).

@@ -127,11 +127,13 @@ impl Manager {
 
     /// Whether the drives that have not confirmed the map could have dropped the group's last one that
     /// has. That is a single drop, so nothing was announced. If the drive was cut off and has not
-    /// restarted, it takes itself for a lone survivor, and must not be helped to act as one.
+    /// restarted, it takes itself for a lone survivor, and must not be helped to act as one. It takes two,
+    /// since one that went on without the other would have had that announced.
     pub(super) fn may_have_gone_on_unheard(&self, now: Time, group: &GroupRecord) -> bool {
         let (view, unheard) = (self.view(now), &self.confirmation.unheard);
         !rivals::has_operators_word(group)
             && group.awaited().filter(|drive| !unheard.contains(drive)).count() < 2
+            && group.awaited().filter(|drive| unheard.contains(drive)).count() >= 2
             && group.awaited().any(|drive| unheard.contains(&drive) && !view.is_written_off(drive))
     }
 

@@ -270,3 +270,16 @@ fn a_survivor_that_dropped_its_copies_one_by_one_waits_too() {
 fn managers_that_restart_in_a_split_do_not_forget_that_a_drop_never_served() {
     drop_two_without_serving(true);
 }
+
+/// The silent one could have gone on only by an announcement, which the others would know of.
+#[test]
+fn the_survivor_of_two_drives_goes_on_although_the_managers_have_restarted() {
+    let mut world = with_survivors_that_go_on(3, 3, 1);
+    run_only(&mut world, 0..2);
+    assert!(world.groups().iter().all(|group| group.awaited().count() == 2));
+    set_up(&mut world, |server| server != 1);
+    restart_managers(&mut world);
+    world.run(20);
+    let silent = world.servers[1].bays[0].drive;
+    assert!(world.groups().iter().all(|it| !it.awaits(silent) && !it.unannounced));
+}

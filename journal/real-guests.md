@@ -91,3 +91,5 @@ Since then the guest says on its console which command it has begun. And before 
 We later ran the whole failed test 31 more times, one at a time, as `holdfast-lab guests --seed 1 --cuts 3 --kinds everything`. That is 93 cuts, on 32 cores with a
 load average of 30 to 170. The code had [the strict rule for flushes](bug-flush-succeeds-without-copies.md). Every run passed, in under three minutes, so this
 showed nothing either.
+
+A further 33 runs of the same command on 73cc1422, under a load average of 25 to 230, all passed too.

@@ -178,6 +178,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
+- [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
+- [The survivor of two drives waited for an operator](bug-survivor-of-two-is-held.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
@@ -240,6 +242,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Status said to overwrite a block that a drive still held](bug-status-says-to-overwrite-before-asking.md)
 - [Strangers grew a gateway by a gigabyte](bug-strangers-swell-a-gateway.md)
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
+- [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)

@@ -47,7 +47,7 @@ class Cluster:
     def __init__(self, folder, options, sync_methods):
         self.folder = Path(folder) / "cluster"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
-        self.sync_methods, self._editing = sync_methods, threading.Lock()
+        self.sync_methods, self._editing, self.wants_health = sync_methods, threading.Lock(), False
         self.environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
         # An address of its own, since other checks may be running. All of 127/8 is loopback.
         self.nbd_address = ".".join(map(str, [127, *(os.getpid() + (1 << 23)).to_bytes(3, "big")])), 10809
@@ -75,6 +75,7 @@ class Cluster:
         return subprocess.Popen(command, env=self.environment, text=True, **pipes)
 
     def run(self, *words):
+        self.wants_health |= words[:2] == ("wait", "healthy")
         start, process = time.monotonic(), self.spawn(*words)
         try:
             out, err = process.communicate(timeout=2 * PATIENCE)

@@ -786,18 +786,19 @@ def rotten_tail(w):
     with cold_volume(w, 8 * MIB) as (guest, _, (survivor, *away)):
         time.sleep(2)
         # A later write follows, or the damage would pass for a write that the cut had torn.
-        unsaved, later = request("write", 0, BLOCK), request("write", BLOCK, BLOCK)
-        with frozen(w, *cluster.named("manager")):  # So that no group drops a copy first.
+        *unsaved, later = [request("write", n * BLOCK, BLOCK) for n in range(6)]
+        with frozen(w, *cluster.named("manager")):  # So that no group goes on before the rot.
             set_faults(w, away, delay_micros=5_000_000)
             time.sleep(0.1)
-            for write in (unsaved, later):
+            for write in (*unsaved, later):
                 w.send(guest.volume, [write])
-                time.sleep(0.1)
+                time.sleep(0.03)
             w.cut(*away, "gateway1")
-        w.host.lose_power()
-        set_faults(w, away)
-        places = holders(w, unsaved)
-        damage(w, places.get(survivor, []))
+            w.host.lose_power()
+            set_faults(w, away)
+            # The cut may have left some of them on other drives too.
+            places = next((it for write in unsaved if list(it := holders(w, write)) == [survivor]), {})
+            damage(w, places.get(survivor, []))
         start_all_but(w, *away)
         comes_true(lambda: not cluster.status()["groups"]["not_serving"] and not says(w, "one whole copy"), 30)
         time.sleep(5)
@@ -805,7 +806,7 @@ def rotten_tail(w):
         cluster.wait_healthy()
         cluster.run("scrub", "--wait")
         w.host.regain_power()
-        require(list(places) == [survivor], f"the unsaved write is on {list(places)}")
+        require(places, "no unsaved write is on the survivor alone")
 
 
 @story_alone(light_load=True, rebuild_grace="2s")

@@ -19,3 +19,9 @@ its room for that long, and the cluster is not called balanced meanwhile. If it 
 
 **Its limits.** A block can still rot on all three drives between its reading and the erasure. No design can close that gap, which is now as long as one reading or one move. A copy that was never whole
 gives way at once if its drive is short of room.
+
+**The review**, by reading, found two other ways to an erasure.
+
+- One manager could unlist a drive as dark, with no verification, and another that heard the drive could release it with that change. The record already notes such a drive, and it now waits like any that was let go (`dark-copy-is-released-at-once`).
+- A record has room for eight overruled drives, and forgot the oldest. A drive takes that for an operator's word to erase a copy that was left alone. Drives that are gone for good are now forgotten first, and those that
+  report such a copy last (`left-alone-name-is-pushed-out`). A drive that is away can still be forgotten, once the record names eight later ones that may return.

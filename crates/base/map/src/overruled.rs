@@ -23,9 +23,23 @@ pub struct Overruled {
 impl GroupRecord {
     /// Notes that this record's config goes on without these drives.
     pub fn overrule(&mut self, drives: impl Iterator<Item = DriveId>, went_on_from: Version) {
+        self.overrule_by_worth(drives, went_on_from, |_| ());
+    }
+
+    /// The same. If some names must be forgotten, those of least `worth` go first: a drive takes that for an
+    /// operator's word that it may erase its copy.
+    pub fn overrule_by_worth<T: Ord>(
+        &mut self,
+        drives: impl Iterator<Item = DriveId>,
+        went_on_from: Version,
+        worth: impl Fn(DriveId) -> T,
+    ) {
         let config = self.config;
         self.overruled.extend(drives.map(|drive| Overruled { drive, config, went_on_from }));
-        self.overruled.drain(..self.overruled.len().saturating_sub(MOST_OVERRULED));
+        if let Some(surplus @ 1..) = self.overruled.len().checked_sub(MOST_OVERRULED) {
+            self.overruled.sort_by_key(|it| worth(it.drive));
+            self.overruled.drain(..surplus);
+        }
     }
 
     /// Whether the drive holds writes that the group has gone on without. Its `head` is its last, and
@@ -46,6 +60,17 @@ mod tests {
 
     use super::*;
     use crate::RackId;
+
+    #[test]
+    fn later_decisions_do_not_push_out_the_name_of_a_copy_that_is_left_alone() {
+        let mut record =
+            GroupRecord::found(GroupId(0), &[98, 99].map(|it| (DriveId(it), RackId(it))));
+        for drive in (0..20).map(DriveId) {
+            record.overrule_by_worth([drive].into_iter(), Version::ZERO, |it| it == DriveId(0));
+        }
+        let is_named = |drive| record.overruled.iter().any(|it| it.drive == DriveId(drive));
+        assert!(is_named(0) && is_named(19) && record.overruled.len() == MOST_OVERRULED);
+    }
 
     #[test]
     fn only_writes_from_before_the_decision_that_the_group_lacks_are_newer() {

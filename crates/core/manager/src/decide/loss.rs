@@ -112,7 +112,7 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
                 // Its report may be of the last config, but a stalled group's heads stand still.
                 let mut copies = view.bay(drive).into_iter().flat_map(|bay| &bay.copies);
                 let head = copies.find(|it| it.group == id).map_or(Version::ZERO, |it| it.head);
-                next.overrule(away(view, group), head);
+                overrule(view, &mut next, away(view, group), head);
                 trusting.insert(id, next);
             }
             None if group.trusted.is_none() && !has_settled => unsettled = Some(id),
@@ -144,6 +144,19 @@ fn away(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
     group.members.iter().map(|member| member.drive).filter(move |&drive| !view.is_up(drive))
 }
 
+/// A record has room for only so many names. Those of drives that are gone for good go first, and those
+/// of drives that say they have newer writes go last.
+fn overrule(
+    view: View,
+    next: &mut GroupRecord,
+    drives: impl Iterator<Item = DriveId>,
+    went_on_from: Version,
+) {
+    let id = next.id;
+    let worth = |drive| (view.is_left_alone(id, drive), !erasure::is_given_up(view, drive));
+    next.overrule_by_worth(drives, went_on_from, worth);
+}
+
 /// The drives that hold writes which their groups have gone on without.
 pub fn left_alone(view: View<'_>) -> impl Iterator<Item = (GroupId, DriveId)> {
     view.reports().flat_map(|(_, report)| &report.drives).flat_map(|bay| {
@@ -161,12 +174,22 @@ pub fn protect_newer_copies(view: View, group: &GroupRecord, next: &mut GroupRec
     };
     // Such a copy may have taken operations of this config before it found out.
     next.config = group.config + 1;
-    next.overrule(group.members.iter().map(|member| member.drive).filter(is_new), Version::ZERO);
+    overrule(
+        view,
+        next,
+        group.members.iter().map(|member| member.drive).filter(is_new),
+        Version::ZERO,
+    );
     // Such a copy may be the last of all the data that was given up.
     if group.lost.is_some() {
         let old = erasure::let_go(view, group).filter(|(_, copy)| copy.predates_a_loss(group));
         let is_named = |drive| group.overruled.iter().any(|it| it.drive == drive);
-        next.overrule(old.map(|(drive, _)| drive).filter(|&it| !is_named(it)), Version::ZERO);
+        overrule(
+            view,
+            next,
+            old.map(|(drive, _)| drive).filter(|&it| !is_named(it)),
+            Version::ZERO,
+        );
     }
     next.config = group.config;
 }
@@ -277,7 +300,7 @@ fn after_loss<'a>(
     if has_never_served {
         return Ok(next);
     }
-    next.overrule(away(view, group), Version::ZERO);
+    overrule(view, &mut next, away(view, group), Version::ZERO);
     // Configs count from 1, so believing all of them leaves out only the blocks that are absent.
     let believed_from = if keep_old_data { 1 } else { next.config };
     let loss = AcceptedLoss { last_volume: view.map.last_volume, believed_from, grown: Vec::new() };

@@ -251,6 +251,24 @@ fn an_old_copy_that_has_been_asked_for_a_block_stays_until_another_has_been_read
     world.run_until_healthy(10);
 }
 
+/// One manager takes the drive for dark, and the others hear it.
+#[test]
+fn a_copy_that_was_unlisted_as_dark_is_not_released_with_that_change() {
+    let (mut world, drive) = missing_a_block();
+    let group = world.groups().into_iter().find(|it| it.member(drive).is_some()).unwrap().id;
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    (world.script.slow_verification, world.script.slow_catch_up) = (true, true);
+    world.managers[0].deaf_to.insert(0);
+    world.servers[0].up = true;
+    world.servers[0].bays[0].kept.insert(group);
+    world.run(5);
+    world.script.needs.clear();
+    world.servers[1].bays[0].losses.clear();
+    world.run(20);
+    assert!(!world.groups()[group.0 as usize].lists(drive));
+    assert!(world.servers[0].bays[0].kept.contains(&group));
+}
+
 #[test]
 fn a_move_needs_no_other_reading_unless_it_goes_back_to_an_old_copy() {
     let mut world = World::healthy(4, 8, 1);

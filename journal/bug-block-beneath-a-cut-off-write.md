@@ -42,3 +42,6 @@ group's writes in flight. None of this has been timed. The drive's format change
 
 - A drive that is short of room keeps nothing, since a stalled group must not keep the others from deleting. Nor does a new copy for the writes that are in flight as it becomes whole.
 - A standby keeps nothing. That matters only to a successor that must join a replaced witness's delta with the next one's.
+
+**The review** looked for a stale block that a taking back could uncover: beneath a merge's prune, a link, a sync's own blocks, and in a replay after the store has settled unasked. It found none. Its plot cut writes off up to three times, interrupted
+the returning copies, and then destroyed or rotted the counted ones. None of 646 seeds failed, and 175 took a write back or gave one up. The plot had no snapshots and no full drives. The auditor now forgives a little more, but only for a drive other than the primary that was sent that very block during the read.

@@ -27,3 +27,5 @@ beginning another probation at once, so a group changed members 13 times in thre
 
 **The fix.** A group that has dropped a copy is led from its third rack too. The test is `a_group_that_has_dropped_a_copy_for_a_slow_path_is_led_from_its_third_rack_too`, with the planted bug `short-group-keeps-its-slow-path`.
 It costs such a group one handover.
+
+**The review**, by reading, found no flaw.

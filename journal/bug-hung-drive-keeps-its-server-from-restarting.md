@@ -27,3 +27,5 @@ its server, as when a whole control group is, or if closing the hung drive itsel
 is not healthy within 90 s. It did not recur in 15 runs, and no log was kept. We did bring it about by making the script's device, which is served through FUSE, slow while it still had copies: the drive is then
 rightly left out as limping, for ten minutes. Holding up the old process's last request did not bring it about. So the fault was probably the script's.
 Eight more runs, on a machine with three to four times as much work as cores and with [write probes](bug-idle-drive-hangs-on-writes.md), all said kept.
+It then recurred, and six copies of the script that ran at once all stopped there. In 6 the server had started and its three drives were up, and in 6 `status` named a drive of it as limping. In the one that we read, the device on FUSE
+had held up half of its writes. The server's other two drives had held up 2% of theirs, being the only ones in the cluster that went through a pool of threads on a machine with no core to spare. So the script waits for a health that it does not need.

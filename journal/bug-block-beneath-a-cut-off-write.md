@@ -38,7 +38,13 @@ primary answered with an error. No primary can exclude that. So the simulator no
 **The cost.** A write's journal record is about ten bytes longer, and a checkpoint under load writes a page or two more. Overwritten blocks are freed a moment later. Each read looks through its
 group's writes in flight. None of this has been timed. The drive's format changed.
 
+**Rerun.** The outside check's stories `cut-off-write` and `rotten-tail` each passed in 1 run of 1. Of seeds that the suite does not use, 0 of 500 failed in `tails`, and 0 of 400 in `attrition`.
+
+**The review of the store** found no defect, by reading and in 300 seeds of a torture with several groups, full drives and cuts at any moment. It noted that a change which the store has settled unasked can be
+unsettled again after a cut, which takes no block back further than its caller asks. And a tail's memory is bounded only for each group.
+
 **What is left.**
 
 - A drive that is short of room keeps nothing, since a stalled group must not keep the others from deleting. Nor does a new copy for the writes that are in flight as it becomes whole.
+- The repair of an unsettled block is final, so it gives up the block beneath.
 - A standby keeps nothing. That matters only to a successor that must join a replaced witness's delta with the next one's.

@@ -149,3 +149,22 @@ Only the first has been traced and mended, and no long run has followed that. Re
 
 On the same commit, three runs of `holdfast-lab campaign --duration 11m --rate 1000`, with partitions and snapshots, kept every promise through 341 rounds of faults. They
 were seed 717 on simulated drives, seed 719 with `--drive-kind cached`, and seed 716 with `--racks 4 --servers-per-rack 2 --drives-per-server 1`.
+
+## Seeds from 9100000, while the last fixes were made
+
+Every profile was run in turn, on ten builds from `73cc1422` to `037050e3`, and 20 of 30,233 seeds failed. None of the last 1,892 did, which are all that had [the block beneath a write](bug-survivors-rotten-tail.md) kept.
+Another 478 seeds from 9200000 were limps, most of them thin links, and two of those failed. A seed means the same only on the same build, so one that passes later proves little.
+
+| Profile and seeds | What failed | Cause |
+|---|---|---|
+| `disaster` 9100008, 9100089, 9100114, 9100288, 9100304, 9100487, 9100544, 9100833 | A surplus copy is never erased. | Two causes in the rules for erasure, mended by `120bc9e5` and `2fdad9ea`. We did not trace each seed. |
+| `migrations` 9100164, 9100288, 9100407, 9100487 | A migrating guest is not answered. | The destination had [an old receipt](bug-old-receipt-proves-nothing.md) for a group in which it served nothing. We traced the first two. |
+| `snapshots` 9100054, `mixed` 9100832 | The drives never confirm the map. | By reading, [replaced drives kept their votes](bug-failed-drives-confirm-an-old-map.md) until one more was lost. `23125c88` votes them out at once, and `aa008bfb` has the operator confirm the map in more cases. |
+| `mixed` 9100875, 9101185 | A group waits for an operator. | [The survivor of two drives was held back](bug-survivor-of-two-is-held.md). |
+| `attrition` 9100031 | A group peers for ever. | [Its recruit was never counted](bug-recruit-waits-for-the-dead.md). |
+| `strained` 9100078, 9100090 | A limp slows the guests. | The new story of [a thin link beside a probation](bug-thin-link-is-waited-for.md), before its fix. |
+| `strained` 9100022 | Primaries moved for slow gateways. | The check was wrong: the balancer had moved one. |
+| `limp` 9200816, 9201400 | A server with a thin link is not convicted. | [It passed for a path](bug-thin-link-is-waited-for.md#a-thin-link-that-passed-for-a-path-for-ever). |
+
+We also read the replica's rules for leases, takeovers and checks under partitions, and found no fault. 150 runs each held one of ten kinds of partial partition for 30 s, in one direction or both. Guests were always served.
+The first pause was at most 1 s. A gateway that cannot reach a group's first member then waits about 0.5 s again every 13 s, when the lead is handed back.

@@ -29,3 +29,4 @@ rightly left out as limping, for ten minutes. Holding up the old process's last 
 Eight more runs, on a machine with three to four times as much work as cores and with [write probes](bug-idle-drive-hangs-on-writes.md), all said kept.
 It then recurred, and six copies of the script that ran at once all stopped there. In 6 the server had started and its three drives were up, and in 6 `status` named a drive of it as limping. In the one that we read, the device on FUSE
 had held up half of its writes. The server's other two drives had held up 2% of theirs, being the only ones in the cluster that went through a pool of threads on a machine with no core to spare. So the script waits for a health that it does not need.
+But all 8 runs with that later build stopped there, against none of the 8 before. Some change in between may have made a limp easier to find, or harder to end. We have not found which.

@@ -14,6 +14,7 @@ an attach forgets what the owner knew. The same went for a destination that the 
 a good reason to dismiss it.
 
 **What is left.** When an invitation runs out after a day while a second host has a destination too, nobody is overtaken, since that one's guest may be on its way. Only writers that come while the second is there are then recorded.
+`known_bug_an_invitation_that_runs_out_beside_another_overtakes_no_destination` shows it. No fix has been tried. One would put off the overtaking until the last destination has gone.
 
 **Tests.** `visits::a_destination_that_has_been_dismissed…` catches `dismissed-destination-goes-on`, and `identity::a_destination_that_has_been_turned_down_stays_so` catches `refusal-is-forgotten`.
 `news_of_a_writer_voids_a_request…` now expects the later date after its dismissal.

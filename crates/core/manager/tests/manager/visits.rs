@@ -112,6 +112,22 @@ fn the_end_of_one_visit_spares_anothers_destination() {
     assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, 0);
 }
 
+/// Once the other has gone too, the owner has nobody to tell of its writers.
+#[test]
+#[should_panic(expected = "a stale guest goes on")]
+fn known_bug_an_invitation_that_runs_out_beside_another_overtakes_no_destination() {
+    let mut world = visited();
+    let visits = |world: &mut World| grants(world, "a")[0].visits.clone();
+    world.volume(0, invite("c"));
+    ["b", "c"].into_iter().for_each(|it| _ = make_now(&mut world, it, Move::Present));
+    let joined = visits(&mut world).date();
+    let (gateway, since) = (GatewayId::named("b"), visits(&mut world).visitors[0].since);
+    make_now(&mut world, "a", Move::Dismiss { gateway, since });
+    assert_eq!(make_now(&mut world, "c", Move::Leave).visitors.len(), 0);
+    world.volume(0, attach("b", true));
+    assert!(joined < grants(&mut world, "b")[0].visits.newest_writer, "a stale guest goes on");
+}
+
 /// The visitor's guests go on, so one that has been overtaken must still be known.
 #[test]
 fn news_of_a_writer_outlasts_a_forced_attach() {

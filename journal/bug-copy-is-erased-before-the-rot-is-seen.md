@@ -25,3 +25,7 @@ gives way at once if its drive is short of room.
 - One manager could unlist a drive as dark, with no verification, and another that heard the drive could release it with that change. The record already notes such a drive, and it now waits like any that was let go (`dark-copy-is-released-at-once`).
 - A record has room for eight overruled drives, and forgot the oldest. A drive takes that for an operator's word to erase a copy that was left alone. Drives that are gone for good are now forgotten first, and those that
   report such a copy last (`left-alone-name-is-pushed-out`). A drive that is away can still be forgotten, once the record names eight later ones that may return.
+
+**That order had a fault of its own.** A drive that has been pulled from its slot, or fails to open, counts as gone, although it may come back. Once a record had eight names of drives that were not gone, even of those
+that had returned with nothing newer, the decision that overruled such a drive forgot it at once. A decision's own names now outlast all older ones but those of copies that are left alone. The price is that it can push out the oldest silent
+drive, as it did at first. The test is `old_names_do_not_crowd_out_a_drive_that_has_just_been_overruled`, with the planted bug `new-name-is-crowded-out`.

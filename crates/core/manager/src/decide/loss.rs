@@ -145,16 +145,18 @@ fn away(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
 }
 
 /// A record has room for only so many names. Those of drives that are gone for good go first, and those
-/// of drives that say they have newer writes go last.
+/// of drives that say they have newer writes go last. A drive that has only just gone may well be put
+/// back, so this decision's own names outlast the older ones.
 fn overrule(
     view: View,
     next: &mut GroupRecord,
     drives: impl Iterator<Item = DriveId>,
     went_on_from: Version,
 ) {
-    let id = next.id;
-    let worth = |drive| (view.is_left_alone(id, drive), !erasure::is_given_up(view, drive));
-    next.overrule_by_worth(drives, went_on_from, worth);
+    let (id, drives) = (next.id, Vec::from_iter(drives));
+    let may_return = |drive| drives.contains(&drive) || !erasure::is_given_up(view, drive);
+    let worth = |drive| (view.is_left_alone(id, drive), may_return(drive));
+    next.overrule_by_worth(drives.iter().copied(), went_on_from, worth);
 }
 
 /// The drives that hold writes which their groups have gone on without.

@@ -465,6 +465,28 @@ fn stall_without_the_third_copy(world: &mut World) -> (DriveId, usize) {
     (away, server)
 }
 
+/// The drives of earlier decisions have returned with nothing newer, and were never counted again. This
+/// one has been pulled from its slot, and may be put back.
+#[test]
+fn old_names_do_not_crowd_out_a_drive_that_has_just_been_overruled() {
+    let mut world = World::healthy(4, 12, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let mut group = world.groups().remove(0);
+    let drives = world.servers.iter().map(|server| server.bays[0].drive);
+    let strangers = Vec::from_iter(drives.filter(|&it| group.member(it).is_none()));
+    group.config += 1;
+    group.overrule(strangers.into_iter(), Version::ZERO);
+    world.put_group(&group);
+    world.run(2);
+
+    let (pulled, server) = stall_without_the_third_copy(&mut world);
+    let server = &mut world.servers[server];
+    (server.bays[0], server.up) = (Bay::blank(DriveId(pulled.0 + 1)), true);
+    world.run(15);
+    world.call(0, trust(&[group.id])).unwrap();
+    assert!(world.groups()[0].overruled.iter().any(|it| it.drive == pulled));
+}
+
 /// Such a drive takes no role in the group, so it would never answer a call to be its witness.
 #[test]
 fn a_drive_that_is_left_alone_is_given_no_role() {

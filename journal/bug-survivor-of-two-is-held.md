@@ -10,4 +10,6 @@ But one drive that goes on without the other [is now announced](bug-a-group-goes
 
 **The test** is `the_survivor_of_two_drives_goes_on_although_the_managers_have_restarted`, with the planted bug `survivor-of-two-is-held`. Seed 9101185 passed with this fix alone.
 
-**The cost.** None. One reviewer has checked the argument. It is in no model.
+**The cost.** `accept-loss` drops drives without an announcement. If it has dropped one of two that was only cut off, and etcd is restored from before that while all who heard of it are dark, that drive now goes on with
+a second history. It used to be held. The promises allow this of `accept-loss`, and it is a known issue (`known_bug_a_survivor_of_two_goes_on_beside_an_accepted_loss`). Announcing the loss would make it wait for
+half of the servers, and we have not tried that. One reviewer has checked the argument. It is in no model.

@@ -8,6 +8,7 @@ use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::control::{CopyState, Stall, ToManager};
 
 use crate::announcements::with_survivors_that_go_on;
+use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::old_maps::{restart_managers, set_up};
 use crate::world::{GRACE_S, ManagerNode, World, assert_says};
@@ -282,4 +283,39 @@ fn the_survivor_of_two_drives_goes_on_although_the_managers_have_restarted() {
     world.run(20);
     let silent = world.servers[1].bays[0].drive;
     assert!(world.groups().iter().all(|it| !it.awaits(silent) && !it.unannounced));
+}
+
+/// An accepted loss is not announced. Only two drives run then, and they are dark when etcd is restored.
+#[test]
+#[should_panic(expected = "the group has two histories")]
+fn known_bug_a_survivor_of_two_goes_on_beside_an_accepted_loss() {
+    let mut world = with_survivors_that_go_on(7, 7, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let group = world.groups().remove(0);
+    let [partner, cut_off, old_copy] = Vec::from_iter(group.counted())[..] else { panic!() };
+    set_up(&mut world, |it| it != server(old_copy));
+    world.run(5);
+    assert_eq!(world.groups()[0].awaited().count(), 2);
+    world.script.written_in.insert(group.id, world.groups()[0].config);
+    let backup = world.etcd.clone();
+
+    let knows_better = |it| it == server(partner) || it == server(old_copy);
+    set_up(&mut world, knows_better);
+    let (outdated, missing) = (vec![partner, old_copy], vec![cut_off]);
+    let stall = Stall::TooFewVotes { voters: Vec::new(), outdated, missing };
+    world.script.survivors_go_on = false;
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.run(5);
+    world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap();
+    world.script.primaries_say = None;
+    world.run(10);
+    let theirs = world.groups().remove(0);
+    assert!(!theirs.awaits(cut_off) && !theirs.unannounced && !theirs.open_vote);
+
+    set_up(&mut world, |it| !knows_better(it));
+    (world.etcd, world.script.survivors_go_on) = (backup, true);
+    restart_managers(&mut world);
+    world.run(GRACE_S + 30);
+    let ours = world.groups().remove(0);
+    assert!(ours.awaits(partner) || ours.unannounced, "the group has two histories");
 }

@@ -96,4 +96,33 @@ mod tests {
         assert!(count(&recruited, &[3, 4], 2).unannounced);
         assert!(!count(&recruited, &[2, 3], 2).unannounced);
     }
+
+    /// Managers rely on this when they help the survivor of two drives. Drive 2 hears of no change here,
+    /// so the group serves in none of these configs.
+    #[test]
+    fn no_series_of_proposals_leaves_one_of_two_drives_behind_unannounced() {
+        fn explore(record: &GroupRecord, served_in: u32, depth: u32) {
+            assert!(record.awaits(DriveId(2)) || record.unannounced, "{record:?}");
+            if depth == 0 || record.unannounced {
+                return;
+            }
+            // Each of the four members is left out, counted or a witness.
+            for roles in 0..3u64.pow(4) {
+                let those = |role| {
+                    let has_it = |drive: &u32| roles / 3u64.pow(drive - 1) % 3 == role;
+                    Vec::from_iter((1..=4).filter(has_it).map(|it| DriveId(it.into())))
+                };
+                let (group, config) = (record.id, record.config);
+                let (counted, witnesses) = (those(1), those(2));
+                let Some(&primary) = counted.first() else { continue };
+                let proposal =
+                    Proposal { group, config, primary, counted, witnesses, close_vote: true };
+                if let Ok(next) = record.after(&proposal) {
+                    explore(&next.succeeding(record, served_in), served_in, depth - 1);
+                }
+            }
+        }
+        let two = count(&growing(), &[2, 3], 1);
+        (1..=two.config).for_each(|served_in| explore(&two, served_in, 4));
+    }
 }

@@ -29,3 +29,5 @@ gives way at once if its drive is short of room.
 **That order had a fault of its own.** A drive that has been pulled from its slot, or fails to open, counts as gone, although it may come back. Once a record had eight names of drives that were not gone, even of those
 that had returned with nothing newer, the decision that overruled such a drive forgot it at once. A decision's own names now outlast all older ones but those of copies that are left alone. The price is that it can push out the oldest silent
 drive, as it did at first. The test is `old_names_do_not_crowd_out_a_drive_that_has_just_been_overruled`, with the planted bug `new-name-is-crowded-out`.
+
+**A second review** of those two fixes found that fault, and by reading found no way for a drive that was unlisted as dark to be released too soon, or never.

@@ -11,3 +11,5 @@ Promise C10. The independent check found it, with the story `full-drives-are-nam
 **Tests.** `a_drive_that_refuses_writes_between_its_reports_is_reported_as_full` catches the planted bug `fullness-is-sampled`.
 
 **The cost.** A drive that stays over 92% full is called full for up to 3 s too long.
+
+**The review**, by reading, found no flaw, but notes that managers also go by this report, so for those 3 s they may replace the drive as a standby or give up a rebuild onto it.

@@ -13,3 +13,5 @@ But one drive that goes on without the other [is now announced](bug-a-group-goes
 **The cost.** `accept-loss` drops drives without an announcement. If it has dropped one of two that was only cut off, and etcd is restored from before that while all who heard of it are dark, that drive now goes on with
 a second history. It used to be held. The promises allow this of `accept-loss`, and it is a known issue (`known_bug_a_survivor_of_two_goes_on_beside_an_accepted_loss`). Announcing the loss would make it wait for
 half of the servers, and we have not tried that. One reviewer has checked the argument. It is in no model.
+
+**A second review** found the accepted loss above, and no other way to old data through recruits, witnesses, open votes or a survivor's reads, by reading and by trying every series of four proposals (`no_series_of_proposals_leaves_one_of_two_drives_behind_unannounced`).

@@ -45,3 +45,21 @@ flush's extra round trips, but did not time the fixes one by one. Failovers are 
 
 Not timed: commands and `status` at 3,600 drives, the return from a power cut, a clone's reads, and the flattening of a sparse clone. One run of the
 last, on an overloaded machine, took 8.5 s for 8 GiB of holes, against 0.6 s before.
+
+## With the undo log
+
+`79b26d2` against `f762518`, by the same method. That adds [the blocks kept beneath unsettled writes](bug-block-beneath-a-cut-off-write.md) and [the write probes](bug-idle-drive-hangs-on-writes.md).
+
+| | `79b26d2` | `f762518` |
+|---|--:|--:|
+| Commit p50, µs | 377, 343, 405 | 571, 531, 509 |
+| Commit p99, ms | 1.80, 1.38, 1.82 | 2.19, 2.24, 1.94 |
+| Commit p99.9, ms | 4.4, 3.5, 7.0 | 6.1, 6.9, 6.9 |
+| Longest commit, ms | 9.5, 6.0, 18.6 | 15.8, 18.6, 15.6 |
+| Flush with nothing to save, p50, µs | 101, 93, 104 | 252, 232, 227 |
+| Writing 1 GiB, s | 0.87, 0.76, 0.90 | 0.90, 0.89, 0.94 |
+| Writing it again, s | 1.01, 0.75, 0.84 | 0.88, 1.00, 0.89 |
+| Servers' CPU for each write, µs | 601, 548, 769 | 971, 962, 963 |
+
+Commits are no slower than in the table above, within this noise. The servers use about 60% more CPU than before the fixes, at a load where much of it is polling.
+Not timed: failovers, floods of small writes, and the reading that [precedes an erasure](bug-copy-is-erased-before-the-rot-is-seen.md).

@@ -61,11 +61,11 @@ pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
 /// A group can spare only one copy. Once it has left the other out, this one may be convicted again.
 fn is_in_the_way(view: View, limper: Limper, times: u32) -> bool {
     let (map, heard) = (view.map, &view.fleet.limps);
-    let least = heard.gravity(map, limper) * times;
+    let least = heard.last_known_gravity(map, limper) * times;
     let is_graver = |other| {
         !limper.explains(map, other)
             && map.notices.limps.contains_key(&other)
-            && heard.gravity(map, other) > least
+            && heard.gravity(map, other) > Some(least)
     };
     let waits_for_worse = |group: &GroupRecord, own| {
         let others = || group.counted().filter(move |&it| it != own);

@@ -51,6 +51,8 @@ pub struct Probation {
     /// Since then it has kept up, and has been no later than its peers.
     pub clean_since: Time,
     pub relapses: u32,
+    /// When it was last found late, unless it has kept up since.
+    gravity: Duration,
 }
 
 impl Limps {
@@ -77,19 +79,22 @@ impl Limps {
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
         self.probations.retain(|_, probation| now - probation.last_seen < MEMORY);
         for (&limper, notice) in &map.notices.limps {
-            let is_clean =
-                !self.findings.iter().any(|finding| limper.explains(map, finding.limper))
-                    && self.is_keeping_up(view, limper);
-            let relapses = notice.relapses;
-            let fresh = Probation { began: now, last_seen: now, clean_since: now, relapses };
+            let found = self.gravity(map, limper);
+            let is_clean = found.is_none() && self.is_keeping_up(view, limper);
+            let (relapses, gravity) = (notice.relapses, notice.evidence.gravity());
+            let fresh =
+                Probation { began: now, last_seen: now, clean_since: now, relapses, gravity };
             let probation = self.probations.entry(limper).or_insert(fresh);
             // Either it is a new notice, or this manager has not been watching.
             if probation.relapses != relapses || now - probation.last_seen > WINDOW {
                 *probation = fresh;
             }
             probation.last_seen = now;
-            if !is_clean {
+            if is_clean {
+                probation.gravity = Duration::ZERO;
+            } else {
                 probation.clean_since = now;
+                probation.gravity = found.unwrap_or(probation.gravity);
             }
         }
     }
@@ -120,9 +125,15 @@ impl Limps {
     }
 
     /// By the last round's findings, which tell more than the notice does of a limp that has gone on.
-    pub fn gravity(&self, map: &Mirror, limper: Limper) -> Duration {
+    pub fn gravity(&self, map: &Mirror, limper: Limper) -> Option<Duration> {
         let own = self.findings.iter().filter(|it| limper.explains(map, it.limper));
-        own.map(|it| it.evidence.gravity()).max().unwrap_or_default()
+        own.map(|it| it.evidence.gravity()).max()
+    }
+
+    /// The gravest limpers are sent nothing for long spells, so a lack of findings shows no cure.
+    pub fn last_known_gravity(&self, map: &Mirror, limper: Limper) -> Duration {
+        let remembered = self.probation(limper).map(|it| it.gravity);
+        self.gravity(map, limper).or(remembered).unwrap_or_default()
     }
 
     /// The present probation, or else the last.

@@ -368,6 +368,31 @@ fn a_probation_is_cut_short_for_a_far_graver_limp_in_the_same_groups() {
     assert_eq!(world.groups(), settled);
 }
 
+/// The first is so slow that its primaries stop sending to it, and the evidence against it runs out.
+#[test]
+fn a_limper_that_is_too_slow_to_be_timed_does_not_make_way_for_a_milder_one() {
+    const GRAVE: Stage = Stage { took: [100; 6], late: [100; 6] };
+    let mut world = World::healthy(3, 6, 1);
+    world.script.slow_catch_up = true;
+    run(&mut world, 10, &|_, to, _| only_if(to == 0, Lateness { in_drive: GRAVE, ..PUNCTUAL }));
+    let [first, second] = [0, 1].map(|server| world.servers[server].bays[0].drive);
+    let is_shared = |it: &GroupRecord| it.on_probation == Some(first) && it.counts(second);
+    let untimed = |_, to, _| match to {
+        0 => Lateness::default(),
+        _ => only_if(to == 1, SLOW_DRIVE),
+    };
+    for _ in 0..30 {
+        run(&mut world, 1, &untimed);
+        assert!(world.groups().iter().any(is_shared));
+    }
+    assert_eq!(blamed(&mut world).len(), 2);
+
+    // Once it keeps up, it makes way without serving out its probation.
+    world.script.slow_catch_up = false;
+    run(&mut world, 10, &|_, to, _| only_if(to == 1, SLOW_DRIVE));
+    assert!(world.groups().iter().all(|it| !it.awaits(second)));
+}
+
 #[test]
 fn a_group_that_has_dropped_a_copy_for_a_slow_path_is_led_from_its_third_rack_too() {
     let mut world = World::healthy(3, 6, 1);

@@ -23,10 +23,19 @@ its server, as when a whole control group is, or if closing the hung drive itsel
 
 **The original script** said kept in 2 runs of 2.
 
-**Once in three later runs**, on a busy machine, the script stopped before its second half with "the server does not start with threads". It says that too if the server has started and the cluster
-is not healthy within 90 s. It did not recur in 15 runs, and no log was kept. We did bring it about by making the script's device, which is served through FUSE, slow while it still had copies: the drive is then
-rightly left out as limping, for ten minutes. Holding up the old process's last request did not bring it about. So the fault was probably the script's.
-Eight more runs, on a machine with three to four times as much work as cores and with [write probes](bug-idle-drive-hangs-on-writes.md), all said kept.
-It then recurred, and six copies of the script that ran at once all stopped there. In 6 the server had started and its three drives were up, and in 6 `status` named a drive of it as limping. In the one that we read, the device on FUSE
-had held up half of its writes. The server's other two drives had held up 2% of theirs, being the only ones in the cluster that went through a pool of threads on a machine with no core to spare. So the script waits for a health that it does not need.
-But all 8 runs with that later build stopped there, against none of the 8 before. Some change in between may have made a limp easier to find, or harder to end. We have not found which.
+## Why the script now stops half way on a busy machine
+
+Between its two halves it waits 90 s for the cluster to be healthy, and otherwise says "the server does not start with threads". With later builds it stopped there in 11 runs of 11 on a machine with several times as much work as cores,
+against none of 10 just before. The server had started, and its three drives were up. We suspected [the change to the evidence of limps](bug-hiccups-pass-for-a-limp.md), wrongly.
+
+**The script's device limps, with every build.** It is a loop device on FUSE, and its peers are files in memory. On that machine, a lone write and sync of it took over 2 ms in 3 to 17% of 300 tries. In the cluster it held up 19 to 42% of its writes by that much,
+against 0% among its peers. It was left out before it was even hung in 6 runs of 7, and just after in the other. Three of those runs had builds from before that change. It is no quicker afterwards, so its probation rightly goes on for ten minutes.
+
+**Earlier builds emptied it by chance.** The first new server finds the hung drive locked, and reports that its slot has failed. The script stops that server again within a second. Managers used to believe the slot at once, and rebuilt the drive's copies elsewhere.
+A limper without copies does not spoil the cluster's health. Now [they believe a slot only after 4 s](bug-twin-server-passes-for-a-replacement.md), so the drive keeps its copies. With that rule alone undone, the script said kept in 3 runs of 3.
+With the rule, and the new server left running for 8 s, the drive was emptied as before.
+
+**The server's other two drives** are often left out too. The script makes them the only ones that go through a pool of threads, and with no core to spare, 0.7 to 2.4% of their writes are 2 ms late, on probation as before it. That is above the
+[0.4% that makes a second bad](../docs/operating/limping.md#how-it-is-found), and their peers have none.
+
+So nothing was changed. The script waits for a health that it does not need, and that its device does not allow.

@@ -19,6 +19,18 @@ beginning another probation at once, so a group changed members 13 times in thre
 
 **The cost.** The milder limper is counted again in all its groups for up to 13 s, and that counts as one of its four relapses. A group with two limpers of about the same gravity still waits for one.
 
+## The fix let the gravest limpers off
+
+**How it showed.** A reviewer made one drive of a real cluster take 3 s over each request, and two drives of another rack 5 ms. The first one's probation was cut short for their sake three times in two minutes, although it could not be counted.
+Each time `status` stopped naming it, its ten minutes began again, and it was charged with a relapse. No data was at risk.
+
+**The cause.** Primaries send nothing to so slow a copy for up to 14 s, and evidence is kept for 12. A limper without evidence was taken to be cured, so any other was graver.
+
+**The fix.** Until a limper keeps up, it is as grave as it was last found to be. A manager that has restarted takes that from the notice. The test is `a_limper_that_is_too_slow_to_be_timed_does_not_make_way_for_a_milder_one`,
+with the planted bug `untimed-limper-makes-way`.
+
+**The cost.** A limper that has been cured, but has not caught up, makes way only for one that is four times as grave as the last of its own evidence.
+
 ## A thin link that passed for a path for ever
 
 **How it showed.** In seed 9200816 of `limp`, a server was dropped from all its groups within a second, and every one was then led from the same rack. Guests were served, but those groups stayed on two copies and a witness, and were never rebuilt.

@@ -27,7 +27,7 @@ Each time `status` stopped naming it, its ten minutes began again, and it was ch
 **The cause.** Primaries send nothing to so slow a copy for up to 14 s, and evidence is kept for 12. A limper without evidence was taken to be cured, so any other was graver.
 
 **The fix.** Until a limper keeps up, it is as grave as it was last found to be. A manager that has restarted takes that from the notice. The test is `a_limper_that_is_too_slow_to_be_timed_does_not_make_way_for_a_milder_one`,
-with the planted bug `untimed-limper-makes-way`.
+with the planted bug `untimed-limper-makes-way`. On the real cluster, the probation then went on for all of two minutes.
 
 **The cost.** A limper that has been cured, but has not caught up, makes way only for one that is four times as grave as the last of its own evidence.
 

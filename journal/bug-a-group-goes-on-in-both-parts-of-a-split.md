@@ -38,3 +38,7 @@ The story still failed after that, because the rebuild took a survivor that had 
 `held-survivor-seems-to-have-served`, `both-of-two-go-on-alone`, `keeping-one-is-unannounced`, `recruit-counts-as-kept`, `only-the-last-drop-has-rivals` and `held-survivor-gets-a-member`. Tests of lone survivors now have their managers exchange testimonies, as real ones do.
 
 **The review** of the second attempt tried four counted copies, rivals in one rack, and heads from a lost history, by reading. It found no way to two histories, and the changed tests as strict as before.
+
+**A stall that the fix caused.** Seed 27 of `untimely` killed a server just after its group had dropped a surplus member, and a guest waited 118 ms where 100 are allowed. The second drop had to be announced.
+The manager looked at it as soon as half of the servers had answered, found no read quorum, and dropped the proposal. The other answers came within a millisecond, but the primary asked again only after 100.
+A manager now keeps such a proposal for those 100 ms, and looks again with each answer. The rule itself is unchanged. `a_change_goes_on_with_the_answer_that_rules_out_a_fork` catches `late-answers-wait-for-the-primary`.

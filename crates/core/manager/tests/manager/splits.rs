@@ -218,6 +218,39 @@ fn goes_on_alone(world: &mut World, survivor: DriveId) -> bool {
     !is_stalled(world, &world.groups()[0])
 }
 
+/// Its primary asks only once, and half of the servers answer the announcement before the rest.
+#[test]
+fn a_change_goes_on_with_the_answer_that_rules_out_a_fork() {
+    let mut world = with_survivors_that_go_on(5, 10, 1);
+    let [survivor, second, third] = Vec::from_iter(world.groups()[0].counted())[..] else {
+        panic!()
+    };
+    world.servers[server(second)].up = false;
+    let running = Vec::from_iter((0..10).filter(|&it| world.servers[it].up));
+    running[5..].iter().for_each(|&it| world.servers[it].bays[0].takes_announcements = false);
+    world.script.nobody_reports = true;
+    let pass = |world: &mut World| (0..4).for_each(|_| world.tick());
+    for partner in [second, third] {
+        let group = world.groups().remove(0);
+        propose(&mut world, 0, &group, &[survivor, partner], &[]);
+        pass(&mut world);
+    }
+
+    let GroupRecord { id: group, config, .. } = world.groups().remove(0);
+    let (counted, witnesses) = (vec![survivor, third], Vec::new());
+    let done = Proposal { group, config, primary: survivor, counted, witnesses, close_vote: true };
+    let from = Endpoint::Shard(world.servers[server(survivor)].id);
+    world.tell(0, from, ToManager::Propose(vec![done]));
+    pass(&mut world);
+    assert!(world.groups()[0].unannounced, "half of the servers rule out no fork");
+
+    let noted = world.servers[running[0]].bays[0].map_versions;
+    let late = ToManager::Announced(vec![(drive(running[5] as u64), noted)]);
+    world.tell(0, Endpoint::Shard(world.servers[running[5]].id), late);
+    pass(&mut world);
+    assert!(!world.groups()[0].unannounced, "it waits for the primary to ask again");
+}
+
 /// A copy and a standby could not make an ordinary failover, so nobody need testify that they have not.
 #[test]
 fn a_survivor_needs_no_third_manager_if_its_copies_went_one_after_another() {

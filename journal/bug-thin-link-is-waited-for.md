@@ -31,6 +31,18 @@ with the planted bug `untimed-limper-makes-way`. On the real cluster, the probat
 
 **The cost.** A limper that has been cured, but has not caught up, makes way only for one that is four times as grave as the last of its own evidence.
 
+## A copy that was called back was dropped again
+
+**How it showed.** In seed 22 of `strained`, two groups changed members four times, where three are allowed. Server s5 was on probation when the link of s4 turned thin. The groups took the lead from s4 and counted s5 again.
+Under a second later they dropped s5 for its probation, although s4 had been convicted by then. So they waited for s4 once more, had to count s5 a second time, and only then dropped s4.
+
+**The cause.** A group's probation stayed with its copy even after that copy had been called back, and another had been convicted.
+
+**The fix.** If the copy on probation is counted, and so is another limper that has been counted for longer, the probation passes to that one. It does not if the first is over four times as grave.
+The scripted test is `a_copy_that_was_called_back_is_not_dropped_again_beside_another_limper`, with the planted bug `recalled-copy-is-dropped-again`. The simulator's test is unchanged.
+
+**The cost.** Of two limpers that are less than four times apart, such a group may keep the graver. A copy that is called back can still be dropped again before the other is convicted.
+
 ## A thin link that passed for a path for ever
 
 **How it showed.** In seed 9200816 of `limp`, a server was dropped from all its groups within a second, and every one was then led from the same rack. Guests were served, but those groups stayed on two copies and a witness, and were never rebuilt.

@@ -147,7 +147,8 @@ impl Quota {
 }
 
 /// The member that the group should do without. Maintenance comes first, since it is soon over.
-pub fn on_probation(map: &Mirror, group: &GroupRecord) -> Option<DriveId> {
+pub fn on_probation(view: View, group: &GroupRecord) -> Option<DriveId> {
+    let map = view.map;
     let members = || group.members.iter().map(|member| member.drive);
     let can_be_spared = |drive| {
         let others: Vec<_> = group.counted().filter(|&other| other != drive).collect();
@@ -155,8 +156,22 @@ pub fn on_probation(map: &Mirror, group: &GroupRecord) -> Option<DriveId> {
             && group.suffices(&others)
             && !members().any(|drive| map.is_in_maintenance(drive))
     };
-    let mut candidates = group.on_probation.into_iter().chain(members());
+    let successors = members().filter(|&drive| takes_over_probation(view, group, drive));
+    let mut candidates = successors.chain(group.on_probation).chain(members());
     candidates.find(|&drive| map.is_limping(drive) && can_be_spared(drive))
+}
+
+/// A copy on probation is called back when another fails the group. If that one limps too, it goes out
+/// instead, or the first would be dropped only to be called back again. A far graver limp still goes first.
+fn takes_over_probation(view: View, group: &GroupRecord, drive: DriveId) -> bool {
+    let Some(present) = group.on_probation else { return false };
+    let since = |drive| group.member(drive).and_then(|it| it.counted_since);
+    let gravity = |drive| {
+        let of = |limper| view.fleet.limps.last_known_gravity(view.map, limper);
+        view.map.limpers_over(drive).map(of).max().unwrap_or_default()
+    };
+    since(drive).is_some_and(|it| Some(it) < since(present))
+        && gravity(present) <= gravity(drive) * GRAVER
 }
 
 /// Whether the group's copy on this drive is on a probation that is not worth waiting for, so that it

@@ -102,7 +102,7 @@ pub fn review<'a>(
     next.has_no_old_copy = has_no_old_copy(view, config, group);
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
-    next.on_probation = limps::on_probation(view.map, &next);
+    next.on_probation = limps::on_probation(view, &next);
     next.excused.extend(next.on_probation);
     next.excused.extend(standbys::excused(view, &next));
     next.excused.sort_unstable();

@@ -430,3 +430,26 @@ fn no_probation_begins_in_the_way_of_a_graver_limp() {
     run(&mut world, 10, &both);
     assert_eq!(world.groups(), settled);
 }
+
+#[test]
+fn a_copy_that_was_called_back_is_not_dropped_again_beside_another_limper() {
+    let mut world = World::healthy(3, 6, 1);
+    let one = |_, to, _| only_if(to == 0, SLOW_DRIVE);
+    let both = |_, to, _| only_if(to <= 1, SLOW_DRIVE);
+    run(&mut world, 10, &one);
+    let [first, second] = [0, 1].map(|server| world.servers[server].bays[0].drive);
+    let shared = |world: &World| {
+        let has_both = |it: &GroupRecord| it.member(first).and(it.member(second)).is_some();
+        Vec::from_iter(world.groups().into_iter().filter(has_both))
+    };
+    assert!(!shared(&world).is_empty() && shared(&world).iter().all(|it| !it.counts(first)));
+    world.script.standbys_are_unfit = true;
+    run(&mut world, 10, &both);
+    assert!(shared(&world).iter().all(|it| it.counts(first) && it.counts(second)));
+    world.script.standbys_are_unfit = false;
+    run(&mut world, 3, &both);
+    let settled = shared(&world);
+    assert!(settled.iter().all(|it| it.counts(first) && !it.counts(second)));
+    run(&mut world, 20, &both);
+    assert_eq!(shared(&world), settled);
+}

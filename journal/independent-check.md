@@ -419,3 +419,67 @@ In `live-fork` only one side carried out commands, and in `split-fork` neither d
 - `etcd-lost-at-a-founding`, `two-dead-drives-at-once` and `start-with-a-wrong-clock` passed before the fixes too, so they are no evidence for them.
 - The new stories have not been tried against planted bugs.
 - Of the list's 83 rows, only D10 has no check from outside. About thirty are checked in part, and the list says which part.
+
+## The seventh check
+
+A seventh person, who wrote none of the fixes, checked against the same list. They read the documents, the journal, the tests of the known bugs, and a few lines of the
+implementation while tracing failures. The check now has 183 stories. Thirteen are this check's: they cover the casting vote, room for rebuilds, merges and flattenings under
+cuts, a twin server, and blocks with one good copy. Every node was its own process, on a 32-core machine with a load average of 30 to 365.
+
+### While the fixes landed
+
+| Commit | What was run | Runs | Failed |
+|---|---|--:|---|
+| `f382b6a5` | Every story | 171 | 5: four known issues, and the first finding below |
+| `f382b6a5` | Stories at random for 90 s | 24 | 0 |
+| `f382b6a5` | `witness-named-again`, with more seeds | 8 | 0 |
+| `f382b6a5` | `short`, at a load average of 120 to 240, in 59 to 74 s | 10 | 0 |
+| `e71b363b` | Stories about last copies, with several seeds | 51 | 0 |
+| `9b25fa9d` | Most stories | 148 | 7: four known issues, the first two findings, and `cut-merges`, which led to the third |
+| `93bcbf3b` | About half of the stories, and those for the latest fixes | 111 | 2: known issues |
+| `93bcbf3b` | At random | 13 | 1: the check's |
+| `38b747bc` | Stories for the latest fixes, and at random | 23 | 2: [slow flattenings](#slow-flattenings) |
+
+Three bugs were new, and all are mended.
+
+1. **A returning drive erased the last good copy of a block that a guest had just failed to read** (D8). It was released a tenth of a second after the read, before the managers
+   had heard of the damage. `let-go-at-once` failed in 2 runs of 2, and in 0 of 4 after [the fix](bug-copy-is-erased-before-the-rot-is-seen.md).
+2. **A forced detach succeeded without a word, and a rebuild of the map undid it** (C1). Q17 allows that only if the command says so. The story is `unsaved-detach`.
+3. **`status` named a full drive only about half of the time,** while a guest was refused dozens of times a second (C10). `full-drives-are-named` failed in 2 runs of 2 before
+   [the fix](bug-full-drive-is-reported-by-chance.md).
+
+The check had three faults of its own. `--second-fault` kept a drive limping while `bad-drive` waited for health, which L11 rightly denies. `rotten-tail` often let its group go on
+before the rot; it still fails on `f382b6a5`. A reviewer found both changes as strict. And `cut-merges` left a volume behind when `status` named no full drive. It now goes by refused writes, which nobody has reviewed.
+
+The documents were also compared with the list. No row's words had changed. [The list](../docs/promises.md#what-has-been-narrowed-since) now says what the fixes have narrowed.
+
+### After the last fix, on `f7625180`
+
+| What was run | Runs | Failed | Rounds | Requests |
+|---|--:|--:|--:|--:|
+| Every story, seed 25001 | 183 | **2** | 183 | 2,426,179 |
+| Stories at random for 90 s, seeds 25101 to 25136 and 25201 to 25216 | 52 | **1** | 164 | 4,264,290 |
+
+The random runs had three, four or five racks. Half had `--partitions`, half `--second-fault`, 24 a grace of 2 s, and three were to end in `accept-loss`.
+
+No run lost a saved write, read stale or torn data, got a false success or had a process panic. No story said that it had missed its state.
+
+| Run | Whose fault | What happened |
+|---|---|---|
+| `early-destination` | The system's (G8, O4) | A destination with `-incoming defer` that opened the disk before its source did gets `EIO`. It is a known issue. |
+| `shared-device` | The check's | It removed a server as soon as `status` listed the new drive, which had not yet enrolled, and was rightly refused. When it waits until four drives are up, it passed 3 runs of 3, the failing seed among them. That change has not been made in the project yet. |
+| `--seed 25112 --racks 5 --partitions --second-fault` | Overload, as far as we can tell | A flattening took over 120 s. |
+
+### Slow flattenings
+
+Three runs ended because a tenant's flattening of a sparse 4 GiB clone had not finished 120 s after the cluster was healthy. The load average was 170 to 250, and guests' requests took
+30 to 80 ms. A flattening visits all 4,084 objects, two at a time, so at that pace it needs three to five minutes. The drives showed that each had copied everything up to a point, at 45%, 68% and 64%
+of the clone, which fits that pace. So we take them for slow and not stuck, though we did not see them end. Without guests, flattening an almost empty 4 GiB clone took 8.4 s on `f382b6a5` and 8.8 to 8.9 s on `f7625180`, twice each.
+The check's patience was left as it is.
+
+### What this does not show
+
+- Each story ran once on the last commit, and the busy machine left the random runs about three rounds each.
+- Of the README's known issues, only `early-destination` has a story. So the others were not reached, and that includes the one that breaks L4 and L6.
+- Of the new stories, only `rotten-tail`, `flatten-called-off`, `unsaved-detach` and `full-drives-are-named` have been seen to fail on a bug. None has been tried against planted bugs.
+- D10 still has no check from outside.

@@ -467,7 +467,7 @@ No run lost a saved write, read stale or torn data, got a false success or had a
 | Run | Whose fault | What happened |
 |---|---|---|
 | `early-destination` | The system's (G8, O4) | A destination with `-incoming defer` that opened the disk before its source did gets `EIO`. It is a known issue. |
-| `shared-device` | The check's | It removed a server as soon as `status` listed the new drive, which had not yet enrolled, and was rightly refused. When it waits until four drives are up, it passed 3 runs of 3, the failing seed among them. That change has not been made in the project yet. |
+| `shared-device` | The check's | It removed a server as soon as `status` listed the new drive, which had not yet enrolled, and was rightly refused. When it waits until four drives are up, it passed 3 runs of 3, the failing seed among them. It now does. |
 | `--seed 25112 --racks 5 --partitions --second-fault` | Overload, as far as we can tell | A flattening took over 120 s. |
 
 ### Slow flattenings

@@ -598,7 +598,7 @@ def shared_device(w):
 
     with loop_device(file) as one, loop_device(file) as other:
         with server(1, one) as first:
-            wait_until(lambda: any(d["server"] == "sharer1" for d in cluster.status()["drives"]), "a new drive")
+            wait_until(lambda: sum(d["condition"] == "up" for d in cluster.status()["drives"]) == 4, "a new drive")
             cluster.must("remove", "--server", "server1", "--timeout", f"{PATIENCE}s")
             claim = sectors_written(other) + BLOCK // SECTOR  # It may write one block to ask for the device.
             with frozen(w, *cluster.named("manager")), server(2, other):

@@ -43,6 +43,8 @@ The scripted test is `a_copy_that_was_called_back_is_not_dropped_again_beside_an
 
 **The cost.** Of two limpers that are less than four times apart, such a group may keep the graver. A copy that is called back can still be dropped again before the other is convicted.
 
+**The review** of this fix and the one before was by reading only. It looked for a probation that passes to and fro, and found none.
+
 ## A thin link that passed for a path for ever
 
 **How it showed.** In seed 9200816 of `limp`, a server was dropped from all its groups within a second, and every one was then led from the same rack. Guests were served, but those groups stayed on two copies and a witness, and were never rebuilt.

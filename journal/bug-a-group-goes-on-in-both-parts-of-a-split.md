@@ -42,3 +42,5 @@ The story still failed after that, because the rebuild took a survivor that had 
 **A stall that the fix caused.** Seed 27 of `untimely` killed a server just after its group had dropped a surplus member, and a guest waited 118 ms where 100 are allowed. The second drop had to be announced.
 The manager looked at it as soon as half of the servers had answered, found no read quorum, and dropped the proposal. The other answers came within a millisecond, but the primary asked again only after 100.
 A manager now keeps such a proposal for those 100 ms, and looks again with each answer. The rule itself is unchanged. `a_change_goes_on_with_the_answer_that_rules_out_a_fork` catches `late-answers-wait-for-the-primary`.
+
+**A test that the fix emptied.** In `a_lone_survivor_keeps_its_witness_however_full_that_is` the managers exchanged no testimonies, so its survivors were held back, and it missed its planted bug. They now do, and it asserts that the survivors serve.

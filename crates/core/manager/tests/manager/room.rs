@@ -71,6 +71,7 @@ fn an_unfinished_copy_gives_way_to_guests() {
 fn a_lone_survivor_keeps_its_witness_however_full_that_is() {
     let mut world = filled(4, 10);
     (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    world.introduce_managers();
     world.servers[2].up = false;
     world.servers[3].up = false;
     world.run(GRACE_S);
@@ -80,6 +81,7 @@ fn a_lone_survivor_keeps_its_witness_however_full_that_is() {
     };
     let before = alone(&world);
     assert!(!before.is_empty());
+    assert!(world.groups().iter().all(|it| !it.unannounced), "the survivors do not serve");
 
     let bays = world.servers.iter_mut().flat_map(|server| &mut server.bays);
     bays.for_each(|bay| bay.headroom = Headroom::Critical);

@@ -23,4 +23,5 @@ others, in a swap of its own. `a_group_that_keeps_changing_holds_up_no_other_reb
 
 **What it brought to light.** The counter also seeds the balancer's choices, and with the new ones `groups_that_lose_a_drive_between_two_copysets…` settled with 112 copysets
 where 110 are allowed. The two that were chosen to be dissolved each held one group so large that it would have overfilled any other copyset, so nothing was ever dissolved.
-Such a copyset is now passed over for the next smallest. That test catches the planted bug `stuck-copysets-are-dissolved`.
+Such a copyset is now passed over for the next smallest. That test met such groups only by chance, and later missed the planted bug `stuck-copysets-are-dissolved`.
+`copysets_that_cannot_be_emptied_are_passed_over` makes them, and catches it.

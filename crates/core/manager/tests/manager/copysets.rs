@@ -246,6 +246,31 @@ fn groups_that_lose_a_drive_between_two_copysets_end_in_three_racks() {
     assert!(fleet.groups().all(|group| group.members.len() == 3 && group.onward.is_empty()));
 }
 
+/// Rebuilds leave many copysets of one group. Six of those groups then grow too large to fit in any other.
+#[test]
+fn copysets_that_cannot_be_emptied_are_passed_over() {
+    let mut fleet = Fleet::new(4, 16, 4, 0);
+    fleet.churn(1, 0);
+    fleet.settle();
+    fleet.world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    for server in &mut fleet.world.servers[..2] {
+        server.bays[0].state = DriveState::Failed("worn out".into());
+    }
+    fleet.world.run(30);
+    let mut sets = BTreeMap::<_, Vec<_>>::new();
+    for group in fleet.groups() {
+        let drives = BTreeSet::from_iter(group.members.iter().map(|it| it.drive));
+        sets.entry(drives).or_default().push(group.id);
+    }
+    for groups in sets.values().filter(|it| it.len() == 1).take(6) {
+        fleet.world.script.sizes.insert(groups[0], 4 * MEAN_GROUP_BLOCKS);
+    }
+    fleet.world.run(5);
+    fleet.world.call(0, Request::PauseBalancer { paused: false }).unwrap();
+    let outcome = fleet.settle();
+    assert!(outcome.copysets <= outcome.drives * 5 / 4, "{outcome:?}");
+}
+
 /// If they made all their copysets among themselves, one of them would be rebuilt from just two.
 #[test]
 fn three_servers_that_are_added_together_get_other_partners_too() {

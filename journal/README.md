@@ -208,6 +208,9 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
 - [A rebuild could put a part of the map to use](bug-rebuild-finishes-a-part.md)
+- [A rebuild undid commands that succeeded meanwhile under another etcd](bug-rebuild-undoes-the-other-etcds-commands.md)
+- [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
+- [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
 - [Status promised a rebuild that no drive could take](bug-rebuild-is-promised-beside-copies-left-alone.md)
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)

@@ -24,4 +24,4 @@ The planted bugs are `missed-history-is-overtaken` and `only-named-drives-are-wa
 
 **The review** found that a second rebuild forgot those drives, if the groups had gone on meanwhile and were therefore certain. It now keeps them, and the volumes' doubts, until they have
 answered or been removed: `returns::a_second_rebuild_that_has_no_doubt_still_watches_for_the_drives_that_the_first_missed`, with the planted bug `second-rebuild-forgets-absent-drives`.
-The review also suspects that a copy could keep to its history needlessly, if it followed the losing side of a fork until its record had forgotten a term. Nobody has reproduced that.
+The review also suspects that a copy could keep to its history needlessly, if it followed the losing side of a fork until its record had forgotten a term. [It can](bug-estranged-copy-goes-unnamed.md).

@@ -78,13 +78,15 @@ fn join(fragments: &[&Fragment]) -> Option<Entry> {
     (bytes.len() == length as usize).then(|| Entry { subject, version, bytes: bytes.into() })
 }
 
-/// A manager's question to a drive. It changes nothing that is stored, so even a drive that has not enrolled
-/// answers it.
+/// A manager's question to a drive. It changes no copy, so even a drive that has not enrolled answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
     pub nonce: u64,
     pub drive: DriveId,
     pub question: Question,
+    /// Set once the map is being replaced. It is a version that only the rebuilt map will contain, so a
+    /// drive that has heard of it obeys no other, and what it describes stays true.
+    pub embargo: Option<MapVersion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -252,6 +252,8 @@ pub struct DriveReport {
     /// Blocks of which a scrub found another version on another counted copy, up to a bound. Each
     /// is a volume, and a block's number within it.
     pub disagreements: Vec<(VolumeId, u64)>,
+    /// Groups whose routes it ignores, because they contradict the history of its copy's last write.
+    pub estranged: Vec<GroupId>,
     pub counters: DriveCounters,
 }
 

@@ -255,6 +255,7 @@ impl StandIn {
             map_versions: self.map_versions,
             losses: Vec::new(),
             disagreements: Vec::new(),
+            estranged: Vec::new(),
             counters: DriveCounters::default(),
         };
         let drives = self.drives.iter().map(describe).collect();

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{BLOCK_BYTES, DriveId};
+use holdfast_block::{BLOCK_BYTES, DriveId, GroupId};
 
 use super::some;
 use crate::api::{LostBlock, Status};
@@ -97,6 +97,31 @@ pub fn examine_newer_copies(view: View, status: &mut Status) {
             ),
             "Those copies are left alone. Take an image of any drive whose data you may want. Then \
              `holdfast accept-loss --discard-newer --all` lets them be overwritten.",
+        );
+    }
+}
+
+/// A drive that the map was rebuilt without is named anyway, with other advice.
+pub fn examine_other_histories(view: View, status: &mut Status) {
+    let (mut groups, mut drives) = (BTreeSet::<GroupId>::new(), BTreeSet::new());
+    let bays = view.reports().flat_map(|(_, report)| &report.drives);
+    for bay in bays.filter(|bay| !bay.estranged.is_empty()) {
+        let is_asked_for = |it: &DriveId| view.map.is_unsurveyed(*it);
+        if let Some(drive) = bay.drive.filter(|it| !is_asked_for(it)) {
+            groups.extend(&bay.estranged);
+            drives.insert(drive);
+        }
+    }
+    if !drives.is_empty() {
+        status.critical(
+            format!(
+                "Copies of {} on {} last wrote under a history that the map lacks, so they take no \
+                 part. They may have saved writes that the others do not.",
+                some("group", &Vec::from_iter(groups)),
+                name(view, drives)
+            ),
+            "Take an image of any drive whose data you may want. Then drain those drives, or take \
+             them out if a group is stalled, and wipe them before they return.",
         );
     }
 }

@@ -74,6 +74,7 @@ pub fn status(
     disagreements::examine(view, &mut status);
     losses::examine(view, &mut status);
     losses::examine_newer_copies(view, &mut status);
+    losses::examine_other_histories(view, &mut status);
     examine_catalogs(view, &mut status);
     examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well && view.has_quorum(Quorum::Read);

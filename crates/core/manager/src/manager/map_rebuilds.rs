@@ -1,13 +1,14 @@
 //! The course of `holdfast map rebuild`: survey and show, then mark etcd, survey again and write.
 //!
 //! Invariant: writing begins only if this manager refuses what etcd holds, or drives have returned that
-//! it was rebuilt without, and a survey has just shown that enough drives are here to finish.
+//! it was rebuilt without, and a survey has just shown that enough drives are here to finish. The marker
+//! stops only the managers of this etcd, so the second survey embargoes the drives against all others.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_map::Endpoint;
+use holdfast_map::{Endpoint, MapVersion};
 use holdfast_wire::Message;
 use holdfast_wire::catalog::{Answer, Inquiry};
 use holdfast_wire::control::FromManager;
@@ -30,6 +31,8 @@ pub struct MapRebuilds {
     request: RebuildMap,
     stage: Stage,
     findings: Option<Findings>,
+    /// For the second survey, from what the first has found.
+    embargo: Option<MapVersion>,
     nonces_drawn: u64,
     check_at: Time,
     pub etcd_requests: VecDeque<etcd::Request>,
@@ -134,8 +137,8 @@ impl Manager {
         self.map_rebuilds.describe()
     }
 
-    fn new_survey(&mut self, now: Time) -> Box<Survey> {
-        Box::new(Survey::new(now, self.draw_nonce()))
+    fn new_survey(&mut self, now: Time, embargo: Option<MapVersion>) -> Box<Survey> {
+        Box::new(Survey::new(now, self.draw_nonce(), embargo))
     }
 
     fn draw_nonce(&mut self) -> u64 {
@@ -152,7 +155,10 @@ impl Manager {
             Stage::Surveying(mut survey) => match self.go_on_surveying(now, &mut survey) {
                 Some(recovered) => match self.objection_to(&recovered) {
                     Some(why) => Stage::Ended(State::Refused, why),
-                    None => self.decide(now, now),
+                    None => {
+                        self.map_rebuilds.embargo = Some(recovered.embargo());
+                        self.decide(now, now)
+                    }
                 },
                 None => Stage::Surveying(survey),
             },
@@ -182,7 +188,7 @@ impl Manager {
 
     fn check_map(&mut self, now: Time, since: Time) -> Stage {
         match (self.is_map_good(now), self.session.has_checked_since(since)) {
-            (false, _) => Stage::Surveying(self.new_survey(now)),
+            (false, _) => Stage::Surveying(self.new_survey(now, None)),
             (true, false) => Stage::Checking { since },
             (true, true) => Stage::not_needed(),
         }
@@ -245,7 +251,8 @@ impl Manager {
         survey: Option<Box<Survey>>,
     ) -> Stage {
         if refill.awaits_map() {
-            let mut survey = survey.unwrap_or_else(|| self.new_survey(now));
+            let mut survey =
+                survey.unwrap_or_else(|| self.new_survey(now, self.map_rebuilds.embargo));
             let Some(recovered) = self.go_on_surveying(now, &mut survey) else {
                 return Stage::Writing(refill, Some(survey));
             };

@@ -55,6 +55,10 @@ impl Noting {
         revision <= self.marks[quorum as usize].complete
     }
 
+    pub fn newest(&self, quorum: Quorum) -> Revision {
+        self.marks[quorum as usize].complete
+    }
+
     /// The newest that is still waited for.
     fn awaited(&self) -> Option<Revision> {
         self.marks.iter().filter(|it| it.wanted > it.complete).map(|it| it.wanted).max()

@@ -1,7 +1,7 @@
 //! Making a current map from what the drives hold. docs/design/map.md explains it.
 //!
 //! Invariant: nothing is written to etcd until every drive that is needed has been read, unless an
-//! operator has chosen to go on without them. Nothing is ever written to a drive.
+//! operator has chosen to go on without them. A drive is told only to obey no older map.
 //!
 //! | | |
 //! |---|---|

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site, Source};
+use holdfast_map::{GroupRecord, MapVersion, RackId, ServerId, ShardId, Site, Source, WriterId};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Holder;
 
@@ -33,6 +33,8 @@ const CONFIGS_SKIPPED: u32 = 1 << 10;
 /// More than a group can be ahead of every copy, of any group, that was found.
 const CONFIGS_SKIPPED_IN_DOUBT: u32 = 1 << 16;
 const IDS_SKIPPED: u32 = 1 << 16;
+/// More revisions than another etcd can make between the two surveys.
+const EMBARGO_MARGIN: Revision = 1 << 20;
 /// Where those are said to be. Nothing may be sent there.
 pub const UNKNOWN_SHARD: ShardId = ShardId { server: ServerId(0), index: 0 };
 
@@ -92,6 +94,12 @@ impl Recovered {
                 Some("the revision of the map that the drives hold cannot be right".to_owned());
         }
         it
+    }
+
+    /// A version that no map has, and that stays the newest that a drive has heard of until it hears of the
+    /// rebuilt one. That contains it, since its horizon is above all that the drives have described.
+    pub fn embargo(&self) -> MapVersion {
+        MapVersion { revision: self.highest_revision + EMBARGO_MARGIN, writer: WriterId(0) }
     }
 
     /// Either choice would erase saved writes, so it is left to the operator.

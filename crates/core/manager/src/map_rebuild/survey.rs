@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time, VolumeId};
-use holdfast_map::ShardId;
+use holdfast_map::{MapVersion, ShardId};
 use holdfast_wire::catalog::{
     self, Answer, CatalogPart, DriveDescription, Entry, Fragment, Inquiry, Question, Subject,
 };
@@ -32,6 +32,8 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Survey {
     nonce: u64,
+    /// See [`Inquiry::embargo`].
+    embargo: Option<MapVersion>,
     pub drives: BTreeMap<DriveId, DriveDescription>,
     pub shards: BTreeMap<DriveId, ShardId>,
     /// The different ones that groups have, newest first.
@@ -66,9 +68,10 @@ struct Reading {
 }
 
 impl Survey {
-    pub fn new(now: Time, nonce: u64) -> Self {
+    pub fn new(now: Time, nonce: u64, embargo: Option<MapVersion>) -> Self {
         Self {
             nonce,
+            embargo,
             drives: BTreeMap::new(),
             shards: BTreeMap::new(),
             entries: BTreeMap::new(),
@@ -121,8 +124,9 @@ impl Survey {
             self.asked.insert(question, (now, now));
             due.push(question);
         }
-        let nonce = self.nonce;
-        let inquiry = |(drive, question)| (self.shards[&drive], Inquiry { nonce, drive, question });
+        let (nonce, embargo) = (self.nonce, self.embargo);
+        let inquiry =
+            |(drive, question)| (self.shards[&drive], Inquiry { nonce, drive, question, embargo });
         due.into_iter().map(inquiry).collect()
     }
 
@@ -132,7 +136,7 @@ impl Survey {
         if !newly_silent.is_empty() {
             let mut silent = std::mem::take(&mut self.silent);
             silent.extend(newly_silent);
-            *self = Self { silent, ..Self::new(now, self.nonce.wrapping_add(1)) };
+            *self = Self { silent, ..Self::new(now, self.nonce.wrapping_add(1), self.embargo) };
         }
     }
 
@@ -182,7 +186,7 @@ impl Survey {
     }
 
     pub fn handle_answer(&mut self, now: Time, inquiry: Inquiry, answer: Answer) {
-        let Inquiry { nonce, drive, question } = inquiry;
+        let Inquiry { nonce, drive, question, .. } = inquiry;
         if nonce != self.nonce || self.asked.remove(&(drive, question)).is_none() {
             return;
         }

@@ -314,24 +314,45 @@ impl Mirror {
     /// been given out, and is no live or promised volume's in this group, never will be. An unclaimed
     /// volume's groups are not known, so it counts as being in all of them. And while drives are missing
     /// that the map was rebuilt without, any id from before may be that of a volume which only they know.
-    pub fn purge(&self, group: GroupId, volume: VolumeId) -> Purge {
+    ///
+    /// A gap is for ever, and a map that lacks what is newer than `noted` may yet take this one's place.
+    /// So the gap covers no id that such a map could have, or give out. `None` if the volume's is one.
+    pub fn purge(&self, group: GroupId, volume: VolumeId, noted: Revision) -> Option<Purge> {
+        let may_be_undone = |id: &VolumeId| {
+            let has_begun = self.purges.get(id).is_some_and(|it| it.groups_purged > 0);
+            !has_begun && self.intent_version(Subject::Volume(*id)) > Some(noted)
+        };
+        if may_be_undone(&volume) {
+            return None;
+        }
         let unsurveyed = self.last_unsurveyed_volume();
         if Some(volume) <= unsurveyed {
-            return Purge { volume, gap: Gap::of(volume) };
+            return Some(Purge { volume, gap: Gap::of(volume) });
         }
         let indexes = [&self.volumes_by_group, &self.promised_by_group];
         let (below, above) =
             ((group, VolumeId(0))..=(group, volume), (group, volume)..=(group, VolumeId::MAX));
+        let deleted = |range| self.purges_by_group.range(range).map(|(_, id)| id);
+        let doubtful_below = deleted(below.clone()).rfind(|it| may_be_undone(it));
+        let doubtful_above = deleted(above.clone()).find(|it| may_be_undone(it));
         let below = indexes.iter().filter_map(|it| it.range(below.clone()).next_back()).max();
         let above = indexes.iter().filter_map(|it| it.range(above.clone()).next()).min();
         let newest = self.last_volume.0;
         let below = below.map(|(_, id)| id).max(self.unclaimed.range(..volume).next_back());
-        let below = below.max(unsurveyed.as_ref());
+        let below = below.max(unsurveyed.as_ref()).max(doubtful_below);
         let above =
             above.map(|(_, id)| id).into_iter().chain(self.unclaimed.range(volume..).next());
         let first = below.map_or(0, |below| below.0.saturating_add(1));
-        let last = above.min().map_or(newest, |above| above.0.saturating_sub(1));
-        Purge { volume, gap: Gap { first: VolumeId(first), last: VolumeId(last) } }
+        let last = above.chain(doubtful_above).min().map_or(newest, |it| it.0.saturating_sub(1));
+        // No volume takes effect before its id has been noted, and with it every lower one.
+        let settled = match self.modified(Key::LastVolume) <= noted {
+            true => VolumeId::MAX,
+            false => self.volumes.last_key_value().map_or(volume, |(&id, _)| id.max(volume)),
+        };
+        Some(Purge {
+            volume,
+            gap: Gap { first: VolumeId(first), last: settled.min(VolumeId(last)) },
+        })
     }
 
     /// What the group has yet to do, for any volume.

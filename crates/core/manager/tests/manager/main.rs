@@ -8,6 +8,7 @@ mod copysets;
 mod electorate;
 mod erasure;
 mod etcd;
+mod forks;
 mod founding;
 mod hostile;
 mod intents;

@@ -36,6 +36,7 @@ pub struct Bay {
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub disagreements: Vec<(VolumeId, u64)>,
+    pub estranged: Vec<GroupId>,
     pub awaits_repair: bool,
     /// Groups whose copies it keeps if they no longer list it, until a manager releases them.
     pub kept: BTreeSet<GroupId>,
@@ -108,6 +109,7 @@ impl Bay {
             state,
             losses: Vec::new(),
             disagreements: Vec::new(),
+            estranged: Vec::new(),
             awaits_repair: false,
             kept: BTreeSet::new(),
             verifications: BTreeMap::new(),
@@ -145,6 +147,13 @@ impl Server {
 
     pub fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = &Route> {
         self.routes.values().filter(move |route| route.record.member(drive).is_some())
+    }
+
+    pub fn take_embargo(&mut self, message: &FromManager) {
+        let FromManager::Inquiry(inquiry) = message else { return };
+        for bay in self.bays.iter_mut().filter(|bay| bay.drive == inquiry.drive) {
+            bay.map_versions = bay.map_versions.hearing(inquiry.embargo);
+        }
     }
 
     /// Gives its answer to any announcements.
@@ -323,6 +332,7 @@ impl Server {
             map_versions: bay.map_versions,
             losses: bay.losses.clone(),
             disagreements: bay.disagreements.clone(),
+            estranged: bay.estranged.clone(),
             counters: DriveCounters::default(),
         };
         let drives = self.bays.iter().enumerate().map(describe).collect();

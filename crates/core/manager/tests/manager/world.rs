@@ -194,6 +194,7 @@ impl World {
                 (_, _, Message::Pong { .. }) => drop(self.pongs.insert(number)),
                 (Endpoint::Lane(lane), _, Message::FromManager(m)) => self.to_lanes.push((lane, m)),
                 (from, Some(server), Message::FromManager(message)) => {
+                    server.take_embargo(&message);
                     let saved = self.catalogs.hear(server, &message);
                     for answer in saved.into_iter().chain(server.hear(message)) {
                         core.handle_message(self.now, from, Message::ToManager(answer));

@@ -1,6 +1,6 @@
 //! What a drive tells a manager that is rebuilding the map.
 //!
-//! Invariant: answers come from the store alone, and change nothing. So they are the same whether
+//! Invariant: answers come from the store alone, and change no copy. So they are the same whether
 //! or not the drive has enrolled, and whatever map the manager has.
 
 use holdfast_block::{Block, GroupId};

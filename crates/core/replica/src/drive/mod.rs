@@ -341,6 +341,7 @@ impl Drive {
             map_versions: Default::default(),
             losses: Vec::new(),
             disagreements: Vec::new(),
+            estranged: Vec::new(),
             counters: DriveCounters::default(),
         }
     }

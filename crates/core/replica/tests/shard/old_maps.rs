@@ -7,7 +7,7 @@ use holdfast_map::{GroupRecord, MapVersion, RackId, Route, Site, VersionVector, 
 use holdfast_replica::Shard;
 use holdfast_wire::catalog::{Inquiry, Question};
 use holdfast_wire::control::ToManager;
-use holdfast_wire::control::{FromManager, Orders};
+use holdfast_wire::control::{CopyState, FromManager, Orders};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::{Message, Node};
 
@@ -109,6 +109,7 @@ fn a_copy_with_writes_of_its_own_history_follows_no_manager_into_another() {
                 enrol_with(&mut shard, now, routes);
             }
             let config = shard.report().drives[0].copies.first().map(|copy| copy.route.0);
+            assert_eq!(shard.report().drives[0].estranged == [GROUP], written_in == 2);
             drives[0].kill();
             config
         };
@@ -173,9 +174,81 @@ fn a_drive_that_is_surveyed_keeps_no_route_that_it_does_not_describe() {
     }
     assert_eq!(shard.report().drives[0].copies.len(), 2);
 
-    let inquiry = Inquiry { nonce: 1, drive: DriveId(1), question: Question::Copies };
+    let inquiry =
+        Inquiry { nonce: 1, drive: DriveId(1), question: Question::Copies, embargo: None };
     shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Inquiry(inquiry)));
     run(&mut shard, &mut drives, &mut now);
     let reported = Vec::from_iter(shard.report().drives[0].copies.iter().map(|it| it.group));
     assert_eq!(reported, [GROUP]);
+}
+
+fn embargo(shard: &mut Shard, now: Time, revision: u64) {
+    let embargo = Some(MapVersion { revision, writer: WriterId(0) });
+    let inquiry = Inquiry { nonce: 1, drive: DriveId(1), question: Question::Copies, embargo };
+    shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Inquiry(inquiry)));
+}
+
+fn order(shard: &mut Shard, now: Time, (horizon, revision): (u64, u64), route: Route) {
+    let latest = vec![MapVersion { revision, writer: WriterId(1) }];
+    let versions = VersionVector { horizon, latest, groups: 1 };
+    let orders = Orders { versions, routes: vec![route], ..Orders::default() };
+    shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Orders(orders)));
+}
+
+#[test]
+fn a_drive_that_a_rebuild_has_embargoed_obeys_only_the_rebuilt_map() {
+    let (mut shard, mut drives, mut now) = enrolled();
+    embargo(&mut shard, now, 100);
+    for (map, config) in [((0, 10), 1), ((0, 150), 1), ((200, 300), 2)] {
+        order(&mut shard, now, map, counting(&first_route(), 1));
+        run(&mut shard, &mut drives, &mut now);
+        assert_eq!(shard.report().drives[0].copies[0].route.0, config);
+    }
+}
+
+/// All the drives that know of config 9 are missing, so the map is rebuilt with this copy's own route. Managers
+/// refuse a map if any drive reports a later config than it has.
+#[test]
+fn a_copy_that_is_left_alone_does_not_refute_the_map_that_is_rebuilt_from_it() {
+    let head = Epoch { config: 1, round: 1 }.at(1);
+    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive_with(Some(head))], Time(0));
+    shard.add_drive("trimmed".into(), BLOCKS, Default::default());
+    for _ in 0..3 {
+        run(&mut shard, &mut drives, &mut now);
+        enrol(&mut shard, now);
+    }
+    let mut without = eviction();
+    without.record.history_from = 9;
+    without.record.overrule([DriveId(1)].into_iter(), Default::default());
+    order(&mut shard, now, (0, 10), without.clone());
+    let reported = |shard: &mut Shard| {
+        let copy = shard.report().drives.remove(0).copies.remove(0);
+        (copy.route.0, copy.state == CopyState::LeftAlone)
+    };
+    assert_eq!(reported(&mut shard), (9, true));
+
+    embargo(&mut shard, now, 100);
+    assert_eq!(reported(&mut shard), (0, false));
+    order(&mut shard, now, (200, 300), without);
+    assert_eq!(reported(&mut shard), (9, true), "a rebuilt map that has the decision keeps it");
+}
+
+/// Its last write is from config 1, which both sides share. Its side dropped drive 3 and forgot it, and
+/// never served.
+#[test]
+fn a_copy_that_has_forgotten_a_term_on_a_losing_side_says_that_it_ignores_its_routes() {
+    let head = Epoch { config: 1, round: 1 }.at(1);
+    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive_with(Some(head))], Time(0));
+    let mut losing = counting(&first_route(), 1);
+    losing.record.members.retain(|it| it.drive != DriveId(3));
+    losing.record.forget_strangers();
+    shard.add_drive("trimmed".into(), BLOCKS, Default::default());
+    for _ in 0..3 {
+        run(&mut shard, &mut drives, &mut now);
+        enrol_with(&mut shard, now, &[losing.clone()]);
+    }
+    let rebuilt = GroupRecord { config: 1026, ..first_route().record };
+    order(&mut shard, now, (200, 300), Route { record: rebuilt, ..first_route() });
+    let drive = shard.report().drives.remove(0);
+    assert_eq!((drive.copies[0].route.0, drive.estranged), (2, vec![GROUP]));
 }

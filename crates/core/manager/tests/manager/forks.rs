@@ -1,0 +1,127 @@
+//! What is done under one map harms nothing that has succeeded under another.
+
+use holdfast_block::{GroupId, VolumeId};
+use holdfast_manager::api::{MapRebuildState as State, Request, VolumeInfo};
+
+use crate::intents::assert_waits;
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
+use crate::old_maps::{restart_managers, set_up};
+use crate::world::{World, assert_says, create};
+
+const SIZE: u64 = 1 << 30;
+
+/// The last manager has an old etcd of its own, and asks for a rebuild. The others serve meanwhile. The
+/// command comes at each step of the rebuild in turn.
+#[test]
+fn a_rebuild_undoes_no_command_that_succeeds_meanwhile_under_another_etcd() {
+    let (mut succeeded, mut failed) = (0, 0);
+    for delay in 0.. {
+        let mut world = World::healthy(3, 3, 1);
+        world.managers[2].fork = Some(world.etcd.clone());
+        world.volume(0, create("db", SIZE, 1));
+        world.run(3);
+        world.managers[2].core.rebuild_map(world.now, APPLY);
+        let state = |world: &World| world.managers[2].core.map_rebuild().state;
+        while state(&world) == State::Surveying {
+            world.tick();
+        }
+        (0..delay).for_each(|_| world.tick());
+        if state(&world) != State::Writing {
+            break;
+        }
+        world.managers[2].cut_from_etcd = true;
+        let is_created = world.call(0, create("new", SIZE, 2)).is_ok();
+        world.managers[2].cut_from_etcd = false;
+        world.run(15);
+        assert_eq!(state(&world), State::Done);
+
+        world.etcd = world.managers[2].fork.take().unwrap();
+        restart_managers(&mut world);
+        world.run_until_healthy(20);
+        let is_kept = names(&mut world).contains(&"new".to_owned());
+        assert!(is_kept || !is_created, "a command that succeeded was undone");
+        *(if is_created { &mut succeeded } else { &mut failed }) += 1;
+    }
+    assert!(succeeded > 0 && failed > 0, "{succeeded} succeeded, and {failed} failed");
+}
+
+fn delete(volume: &VolumeInfo) -> Request {
+    Request::Delete { name: volume.name.clone(), id: Some(volume.id) }
+}
+
+fn is_in_a_gap(world: &World, volume: VolumeId) -> bool {
+    let fences = world.catalogs.fences.values().flat_map(|it| it.values());
+    fences.filter_map(|it| it.holder.gap()).any(|gap| gap.contains(volume))
+}
+
+/// Two servers of five run, which is enough for some groups. They are then dark while the others confirm a
+/// copy of etcd from before. There the next id is given out again.
+#[test]
+fn a_delete_that_few_drives_know_of_takes_no_volume_from_the_map_that_replaces_its_own() {
+    let mut world = World::healthy(5, 5, 1);
+    let db = world.volume(0, create("db", SIZE, 1));
+    world.run(2);
+    let old = world.etcd.clone();
+    set_up(&mut world, |server| server < 2);
+    world.run(5);
+    for name in ["stuck", "stuck-too"] {
+        assert_waits(&mut world, create(name, SIZE, 2));
+    }
+    world.call(0, delete(&db)).unwrap_err();
+    world.run(2);
+
+    set_up(&mut world, |server| server >= 2);
+    world.etcd = old;
+    restart_managers(&mut world);
+    world.run(5);
+    world.volume(0, create("new", SIZE, 3));
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |_| true);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run(3);
+    assert_eq!(names(&mut world), ["db", "new"]);
+}
+
+/// The delete in the middle has been noted, but no group has heard of it yet.
+#[test]
+fn a_gap_covers_no_other_delete_and_no_id_that_the_drives_have_yet_to_note() {
+    let mut world = World::healthy(3, 3, 1);
+    let [below, middle, above] = ["a", "b", "c"].map(|it| world.volume(0, create(it, SIZE, 1)));
+    world.script.nobody_reports = true;
+    world.call(0, delete(&middle)).unwrap();
+    let set_noting = |world: &mut World, notes| {
+        world.servers.iter_mut().for_each(|server| server.bays[0].notes_versions = notes);
+    };
+    set_noting(&mut world, false);
+    world.ask(0, delete(&below));
+    world.ask(0, delete(&above));
+    (0..10).for_each(|_| world.tick());
+    world.script.nobody_reports = false;
+    world.run(3);
+    assert!(is_in_a_gap(&world, middle.id));
+    assert!(!is_in_a_gap(&world, below.id) && !is_in_a_gap(&world, above.id));
+
+    set_noting(&mut world, true);
+    world.run(3);
+    assert!(is_in_a_gap(&world, below.id) && is_in_a_gap(&world, above.id));
+
+    let last = world.volume(0, create("d", SIZE, 1));
+    world.script.nobody_reports = true;
+    world.call(0, delete(&last)).unwrap();
+    set_noting(&mut world, false);
+    world.ask(0, create("stuck", SIZE, 1));
+    (0..10).for_each(|_| world.tick());
+    world.script.nobody_reports = false;
+    world.run(3);
+    let next = VolumeId::new(last.id.number() + 1, 0);
+    assert!(is_in_a_gap(&world, last.id) && !is_in_a_gap(&world, next));
+}
+
+#[test]
+fn status_names_a_copy_that_keeps_to_another_history() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers[1].bays[0].estranged.push(GroupId(2));
+    let status = world.status(0);
+    assert_says(&status, "Copies of group g2 on drive");
+    assert_says(&status, "server1:slot0");
+}

@@ -62,7 +62,15 @@ impl Manager {
         let entropy = batch.first().map_or(self.entropy, |call| self.token_for(call));
         let mut creation = Creation::new(self.view(now), batch.len(), &self.config, entropy);
         let mut answers = Vec::new();
-        for call in std::mem::take(batch) {
+        for mut call in std::mem::take(batch) {
+            // The swap would not expose a revocation that the mirror lacks.
+            if !current && call.unchecked_serials.is_some() {
+                batch.push(call);
+                continue;
+            } else if let Err(error) = call.check_credential(&self.map) {
+                answers.push((call, Err(error)));
+                continue;
+            }
             let Request::Create(new) = &call.request else { unreachable!("only these are queued") };
             let in_time = match self.map.volume_named(&new.name) {
                 Some(_) => Ok(()),

@@ -2,8 +2,8 @@
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_manager::api::{
-    MapRebuild, MapRebuildState as State, Place, PlaceKind, RebuildMap, Request, Response,
-    SnapshotName,
+    ErrorKind, MapRebuild, MapRebuildState as State, Place, PlaceKind, RebuildMap, Request,
+    Response, SnapshotName,
 };
 use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::{Claim, Endpoint, GroupRecord, Member, Proposal, Route, Site};
@@ -385,6 +385,26 @@ fn a_manager_that_missed_a_rebuild_spreads_a_new_list_of_revocations_that_is_no_
     world.managers[2].cut_from_etcd = false;
     world.run(70);
     assert_eq!(world.managers[2].core.poll_revocations(), Some(&[second].into()));
+}
+
+/// Its process let the call in, since it had not heard of the revocation.
+#[test]
+fn a_manager_that_catches_up_refuses_the_waiting_calls_of_a_revoked_credential() {
+    let delete = Request::Delete { name: "db".into(), id: None };
+    for (request, revoked) in [(delete, Serial(1)), (create("new", SIZE, 2), Serial(2))] {
+        let mut world = World::healthy(3, 3, 1);
+        world.volume(0, create("db", SIZE, 1));
+        world.managers[2].cut_from_etcd = true;
+        world.call(0, Request::Revoke { serials: vec![revoked] }).unwrap();
+        let (call, serials) = (u64::MAX, Some([1, 2].map(Serial)));
+        world.managers[2].core.handle_call_by(world.now, call, request, None, serials);
+        world.managers[2].cut_from_etcd = false;
+        let error = world.answer(call).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unauthorized, "{error}");
+        world.run(5);
+        world.volume(0, Request::Show { name: "db".into() });
+        world.call(0, Request::Show { name: "new".into() }).unwrap_err();
+    }
 }
 
 #[test]

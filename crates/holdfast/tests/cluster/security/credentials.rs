@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Role, shell};
@@ -108,6 +108,37 @@ fn a_server_ends_dead_credentials_connections_and_remembers_without_managers() -
     cluster.start(&["server1"])?;
     await_answer(&mut honest, true)?;
     assert!(!Intruder::new(&cluster, "stolen")?.is_heard_by(server)?);
+    cluster.start(&cluster.out_of_action())?;
+    cluster.finish()
+}
+
+#[test]
+fn a_manager_that_was_down_during_a_revocation_learns_of_it_without_etcd() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.run("credential issue admin stolen")?;
+    let credential = cluster.dir().join("credentials/admin-stolen.pem");
+    let address = format!("https://{}/v1/credentials", cluster.process("manager1")?.addresses[1]);
+    let is_let_in = || {
+        let mut thief = Command::new("curl");
+        thief.args(["--silent", "--noproxy", "*", "--insecure", &address, "--cert"]);
+        anyhow::Ok(String::from_utf8(thief.arg(&credential).output()?.stdout)?.contains("in_use"))
+    };
+    assert!(is_let_in()?);
+    cluster.kill(&["manager1"])?;
+    cluster.run("credential revoke admin-stolen")?;
+    cluster.kill(&cluster.having(Role::Etcd)?)?;
+
+    // With nobody to learn from, it must still serve `status`. But first it gives the others their time.
+    cluster.freeze(&["manager2", "manager3"])?;
+    let began = Instant::now();
+    let waited = std::thread::scope(|scope| {
+        let thief = scope.spawn(|| soon("an answer", || Ok(is_let_in()?.then(|| began.elapsed()))));
+        cluster.start(&["manager1"])?;
+        thief.join().expect("it does not panic")
+    })?;
+    assert!(waited >= Duration::from_secs(2), "it answered after {waited:?}");
+    cluster.start(&["manager2"])?;
+    soon("the thief's end", || Ok((!is_let_in()?).then_some(())))?;
     cluster.start(&cluster.out_of_action())?;
     cluster.finish()
 }

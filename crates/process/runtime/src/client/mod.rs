@@ -207,6 +207,11 @@ impl Client {
         self.send(self.managers[0], &Call::get("testimony"), timeout).ok()?.ok()
     }
 
+    /// Likewise.
+    pub fn revocations(&self, timeout: Duration) -> Option<Vec<holdfast_trust::Serial>> {
+        self.send(self.managers[0], &Call::get("revocations"), timeout).ok()?.ok()
+    }
+
     /// Gives the failures of the managers that did not do it. An error if none did.
     pub fn confirm_map(&self) -> Result<Vec<Error>, Error> {
         // Only `status` shows the revision of a map that is not confirmed.

@@ -1,7 +1,8 @@
 //! Who may ask what of the API.
 //!
 //! Invariant: a route is closed to all but administrators unless it only reads, and every change
-//! that is let through gets an entry in the audit log, even if its caller hangs up.
+//! that is let through gets an entry in the audit log, even if its caller hangs up. A manager that
+//! starts lets nobody in until it has tried to learn what was revoked while it was down.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -15,6 +16,7 @@ use axum::response::{IntoResponse, Response};
 use holdfast_manager::api::{self, ErrorKind, VolumeInfo};
 use holdfast_trust::{Certificate, Distrust, Keyring, Role};
 use holdfast_wire::notice::{Culprit, Refusals};
+use tokio::sync::watch;
 
 use super::responses::{LARGEST_BYTES, failure};
 use crate::api::SEEN_HEADER;
@@ -22,12 +24,17 @@ use crate::api::audit::{AuditEntry, AuditKind, AuditLog};
 use crate::http_server::{Doorman, Peer};
 use crate::{Encryption, now};
 
+/// What managers ask each other. Those that start together must not wait for each other to answer.
+const AMONG_MANAGERS: [&str; 3] = ["/v1/ready", "/v1/testimony", "/v1/revocations"];
+
 pub(super) struct Access {
     pub keyring: Arc<Keyring>,
     pub audit: AuditLog,
     encryption: Encryption,
     own: String,
     refusals: Mutex<Refusals>,
+    /// How many other managers are still to be asked for their revocations.
+    unasked: watch::Sender<usize>,
 }
 
 /// Handlers find it among the request's extensions.
@@ -44,11 +51,13 @@ impl Caller {
         let is_one_volume = path.strip_prefix("/v1/volumes/").is_some_and(|it| !it.contains('/'));
         match self.certificate.identity.role {
             role if path.starts_with("/v1/map") => role == Role::Admin && !self.has_token,
-            _ if self.has_token => reads && !["/v1/audit", "/v1/credentials"].contains(&path),
+            _ if self.has_token => {
+                reads && !["/v1/audit", "/v1/credentials", "/v1/revocations"].contains(&path)
+            }
             Role::Admin => true,
             Role::ReadOnly => reads || path == "/v1/tokens",
             Role::Hypervisor if reads && (is_one_volume || path == "/v1/volumes") => true,
-            Role::Manager if reads && path == "/v1/testimony" => true,
+            Role::Manager if reads && AMONG_MANAGERS.contains(&path) => true,
             _ => reads && ["/v1/ready", "/v1/revision"].contains(&path),
         }
     }
@@ -67,9 +76,25 @@ impl Caller {
 }
 
 impl Access {
-    pub fn new(keyring: Arc<Keyring>, audit: AuditLog, encryption: Encryption) -> Self {
+    pub fn new(
+        keyring: Arc<Keyring>,
+        audit: AuditLog,
+        encryption: Encryption,
+        other_managers: usize,
+    ) -> Self {
         let own = keyring.certificate().identity.to_string();
-        Self { keyring, audit, encryption, own, refusals: Mutex::default() }
+        let unasked = watch::Sender::new(other_managers);
+        Self { keyring, audit, encryption, own, refusals: Mutex::default(), unasked }
+    }
+
+    /// One more has given its revocations, or has failed to.
+    pub fn note_manager_asked(&self) {
+        self.unasked.send_modify(|count| *count = count.saturating_sub(1));
+    }
+
+    /// That has them all.
+    pub fn note_current_map(&self) {
+        self.unasked.send_if_modified(|count| std::mem::take(count) > 0);
     }
 
     pub fn note_refusal(&self, who: Culprit, what: &str, why: &str) {
@@ -131,6 +156,9 @@ pub(super) async fn guard(
     mut request: Request,
     next: Next,
 ) -> Response {
+    if !AMONG_MANAGERS.contains(&request.uri().path()) {
+        access.unasked.subscribe().wait_for(|&count| count == 0).await.ok();
+    }
     let (caller, what) = match access.admit(&request) {
         Ok(admitted) => admitted,
         Err(error) => return ([(CONNECTION, "close")], failure(error)).into_response(),
@@ -138,6 +166,7 @@ pub(super) async fn guard(
     let who = caller.certificate.identity.to_string();
     // Others can only ask for tokens, and must not be able to push changes out of the log with that.
     let may_change = caller.certificate.identity.role == Role::Admin;
+    request.extensions_mut().insert(caller.certificate.clone());
     request.extensions_mut().insert(caller);
     if request.method() == Method::GET || !may_change {
         return next.run(request).await;

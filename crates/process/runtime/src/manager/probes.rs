@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use etcd_client::{Client as EtcdClient, Error};
 use holdfast_manager::api::{EtcdDatabase, Peer, PeerCondition, PeerState};
-use holdfast_trust::Keyring;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::access::Access;
 use super::inbox::{Input, Sender};
 use crate::client::Client;
 use crate::{ClusterFile, now};
@@ -24,12 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The connection is kept, because handshakes would be most of a manager's work. It is made afresh
 /// when the keyring changes, or it would go on showing this manager's old credential.
-pub async fn follow_manager(
-    index: usize,
-    cluster: ClusterFile,
-    keyring: Arc<Keyring>,
-    core: Sender,
-) {
+pub async fn follow_manager(index: usize, cluster: ClusterFile, access: Arc<Access>, core: Sender) {
+    let (keyring, mut is_first) = (&access.keyring, true);
     let connect = || {
         let client = Client::with_keyring(&cluster, Ok(keyring.clone()));
         (keyring.changes(), client.of_each_manager().swap_remove(index))
@@ -40,10 +36,17 @@ pub async fn follow_manager(
             kept = connect();
         }
         let (client, core) = (kept.1.clone(), core.clone());
+        let (access, is_first) = (access.clone(), std::mem::take(&mut is_first));
         async move {
             let asked = now();
             let ask = move || {
                 let readiness = client.readiness(PATIENCE);
+                // etcd may be out of reach, or have lost them.
+                let revoked = readiness.is_ok().then(|| client.revocations(PATIENCE)).flatten();
+                access.keyring.revoke(revoked.into_iter().flatten());
+                if is_first {
+                    access.note_manager_asked();
+                }
                 (readiness.is_ok().then(|| client.testimony(PATIENCE)).flatten(), readiness)
             };
             let answers = spawn_blocking(ask).await;

@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use holdfast_manager::api::{self, ErrorKind, Request as Call};
+use holdfast_trust::{Certificate, Serial};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
@@ -21,25 +22,28 @@ pub(super) const LARGEST_BYTES: usize = 16 << 10;
 pub(super) struct Core {
     pub sender: Sender,
     seen: Option<u64>,
+    serials: [Serial; 2],
 }
 
 impl FromRequestParts<Sender> for Core {
     type Rejection = Response;
 
     async fn from_request_parts(parts: &mut Parts, sender: &Sender) -> Result<Self, Response> {
+        let certificate: &Certificate = parts.extensions.get().expect("the guard adds it");
+        let serials = [certificate.serial, certificate.authority];
         match parts.headers.get(SEEN_HEADER).map(|it| it.to_str().ok()?.parse().ok()) {
             Some(None) => {
                 let why = format!("the header {SEEN_HEADER} must be a revision, from /v1/revision");
                 Err(failure(ErrorKind::Invalid.because(why)))
             }
-            seen => Ok(Self { sender: sender.clone(), seen: seen.flatten() }),
+            seen => Ok(Self { sender: sender.clone(), seen: seen.flatten(), serials }),
         }
     }
 }
 
 pub(super) async fn ask(core: Core, request: Call) -> Result<api::Response, api::Error> {
     let (reply, response) = oneshot::channel();
-    core.sender.send(Input::Call(request, core.seen, reply)).await;
+    core.sender.send(Input::Call(request, core.seen, core.serials, reply)).await;
     response.await.unwrap_or_else(|_| Err(stopping()))
 }
 

@@ -15,7 +15,7 @@ use holdfast_manager::api::{
     SnapshotName, Status, TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::RateLimits;
-use holdfast_trust::Token;
+use holdfast_trust::{Serial, Token};
 use holdfast_wire::notice::Culprit;
 use schemars::JsonSchema;
 use serde::Deserialize;
@@ -82,6 +82,9 @@ fn cluster(api: &mut Routes) {
         .gives::<Done>();
     api.add("GET /v1/testimony", "testimony", "What this manager has acted on, for the others", testimony)
         .gives::<api::Testimony>();
+    let revocations = async |Extension(access): Gate| Json(access.keyring.trust().revoked.clone());
+    api.add("GET /v1/revocations", "revocations", "The serials that this manager refuses, for the others", revocations)
+        .gives::<Vec<Serial>>();
     api.add("GET /v1/openapi.json", "openapi", "This document", async || Json(openapi_document()))
         .gives::<Value>();
     let status = |core, Query(StatusQuery { fresh })| call(core, Call::Status { fresh });

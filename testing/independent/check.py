@@ -16,6 +16,7 @@ from pathlib import Path
 import advice_stories  # noqa: F401 (importing a file adds its stories to STORIES)
 import clock_stories  # noqa: F401
 import copy_stories  # noqa: F401
+import cut_off_stories  # noqa: F401
 import fork_stories  # noqa: F401
 import gateway_stories  # noqa: F401
 import limp_stories  # noqa: F401

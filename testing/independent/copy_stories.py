@@ -572,8 +572,9 @@ def staggered_cut_in_a_move(w):
 
 
 @contextmanager
-def loop_device(file):
-    device = subprocess.run(["losetup", "--find", "--show", file], capture_output=True, text=True).stdout.strip()
+def loop_device(file, *options):
+    command = ["losetup", "--find", "--show", *options, file]
+    device = subprocess.run(command, capture_output=True, text=True).stdout.strip()
     require(device, "there is no loop device")
     try:
         yield device

@@ -4,9 +4,11 @@ import os
 import re
 import subprocess
 import time
+from pathlib import Path
 
 import snapshots
 from cluster import GONE, PATIENCE, QUICKLY, wait_until
+from copy_stories import loop_device
 from faults import (
     any_server,
     by_hand,
@@ -19,6 +21,7 @@ from faults import (
     holders,
     insist_on_rebuild,
     lose_and_rebuild_map,
+    require,
     says,
     shuffled,
     story,
@@ -237,6 +240,39 @@ def foreign_drives(w):
             w.complain("trust", "a drive that is not this cluster's is in use")
     if changed := [drive.name for drive, old in zip(drives, before) if drive.read_bytes() != old]:
         w.complain("trust", f"a server wrote to {changed}")
+
+
+@story_alone(light_load=True, unshare=True)
+def straddled_sectors(w):
+    """A server is given blank devices on which one physical sector would hold parts of two blocks. It must write to none.
+
+    No loop device has large sectors, so in the check's private mounts a file stands in for what the kernel says of one.
+    """
+    cluster, folder = w.cluster, w.cluster.folder.parent
+    files = [folder / f"{name}.img" for name in ("sound", "large", "shifted")]
+    for file in files:
+        with open(file, "wb") as blank:
+            blank.truncate(128 * MIB)
+    with loop_device(files[0]) as sound, loop_device(files[1]) as large, loop_device(files[2], "--partscan") as whole:
+        (size := folder / "size").write_text("16384\n")
+        subprocess.run(["mount", "--bind", size, f"/sys/block/{Path(large).name}/queue/physical_block_size"], check=True)
+        require(not subprocess.run(["addpart", whole, "1", "63", "200000"]).returncode, "no partition can be made")
+        require(comes_true(lambda: os.path.exists(f"{whole}p1"), 5), "the partition has no device file")
+        drives = [sound, large, f"{whole}p1"]
+        for drive in drives[1:]:
+            expect_failure(w, "trust", "its blocks straddle sectors", "drive", "format", drive)
+
+        def taken():
+            return [d["slot"] for d in cluster.status()["drives"] if d["server"] == "stranger" and d["condition"] == "up"]
+
+        cluster.must("balancer", "pause")
+        place = "--name", "stranger", "--rack", "rack1", "--listen", "127.0.0.1:7100", "--poll", "0s"
+        with by_hand(w, "server", *place, *[word for drive in drives for word in ("--drive", drive)]):
+            wait_until(taken, "the sound device to be taken")
+            time.sleep(3)
+            if taken() != [sound] or any(file.read_bytes().strip(b"\0") for file in files[1:]):
+                w.complain("trust", "a server uses a device whose blocks straddle sectors")
+            cluster.must("remove", "--server", "stranger", "--timeout", f"{PATIENCE}s")
 
 
 @story_alone(light_load=True)

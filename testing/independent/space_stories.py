@@ -220,3 +220,26 @@ def flatten_on_and_off(w):
     for name in names:
         snapshots.read(w, name, shape)
     remove_extra_volume(w, "vm")
+
+
+@story_alone()
+def sparse_flattening(w):
+    """A large clone of a sparse volume is flattened on slow drives, beside the guests. That may take long, but must end."""
+    cluster, shape = w.cluster, Shape(4 * MIB, stride=1021)
+    w.new_volume("image", shape.size * shape.stride, w.host)
+    image = w.guests["image"] = Guest(w, "image", shape, ["blank"], queues=0)
+    w.complete("image", [request("write", offset, BLOCK) for offset in range(0, shape.size, 2 * BLOCK)])
+    snapshots.take(w, image.machine, "image@gold")
+    snapshots.read(w, "image@gold", shape)
+    cluster.must("volume", "clone", "image@gold", "vm")
+    cluster.must("volume", "uri", "vm", "--gateway", w.host.gateway)
+    clone = w.guests["vm"] = Guest(w, "vm", shape, ["snapshot", "image@gold"])
+    wait_until(clone.is_up, "the clone to be read")
+    with slowed(w, cluster.named("server"), 30_000):
+        start, flattening = time.monotonic(), cluster.spawn("volume", "flatten", "vm")
+        wait_until(lambda: flattening.poll() is not None, "a flattening on slow drives", 5 * PATIENCE)
+        w.reached["seconds to flatten"] = round(time.monotonic() - start)
+    if flattening.returncode:
+        w.complain("service", f"a flattening failed: {flattening.stderr.read()}")
+    remove_extra_volume(w, "image")
+    remove_extra_volume(w, "vm")

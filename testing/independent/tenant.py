@@ -21,20 +21,19 @@ from record import BLOCK
 class Tenant:
     """Has a volume for good, and at times a second one, which is blank or a clone of the first."""
 
-    def __init__(self, world, name, shape, most_snapshots):
+    def __init__(self, world, name, shape, most_snapshots, queues=2):
         self.world, self.cluster, self.name, self.shape = world, world.cluster, name, shape
         self.most_snapshots, self.random = most_snapshots, random.Random(world.random.random())
-        self.guests, self.snapshots, self.parent = {}, [], None
+        self.guests, self.snapshots, self.parent, self.queues = {}, [], None, queues
         self.second, self.numbers = f"{name}-second", itertools.count()
         self.busy = threading.Lock()
         self.size, self.iops = shape.size * shape.stride, None
         self.create(name)
-        world.spawn(self._act)
 
     def names(self):
         return [*self.guests, *self.snapshots, f"{self.name}: {self.size} bytes, {self.iops} iops"]
 
-    def _act(self):
+    def keep_acting(self):
         actions = [self.take_snapshot] * 4 + [self.roll_back, self.change_second, self.change_second]
         actions.append(self.grow)
         while True:
@@ -47,7 +46,7 @@ class Tenant:
     def _start_guest(self, volume, origin):
         self.cluster.insist("volume", "uri", volume, *QUICKLY)
         frontend = self.random.choice(["nbd", "nbd", "vhost"])
-        guest = self.guests[volume] = Guest(self.world, volume, self.shape, origin, frontend=frontend)
+        guest = self.guests[volume] = Guest(self.world, volume, self.shape, origin, self.queues, frontend)
         wait_until(guest.is_up, f"{volume} to be read", 3 * PATIENCE)
 
     def _stop_guest(self, volume):

@@ -51,6 +51,8 @@ class World:
             Tenant(self, "a", DENSE, most_snapshots),
             Tenant(self, "b", scattered, most_snapshots),
         ]
+        for tenant in self.tenants:
+            self.spawn(tenant.keep_acting)
         self.tenants_may_act.set()
 
     def new_name(self, stem):

@@ -1,0 +1,172 @@
+"""Stories in which a copy goes dark with writes that are never sent again, while everything else goes on.
+
+Each draws what happens before, during and after that, so give them many seeds. Their tenant's blocks are cold.
+"""
+
+import time
+
+from cluster import GONE, PATIENCE, wait_until
+from faults import (
+    any_server,
+    comes_true,
+    destroy,
+    frozen,
+    lose_and_rebuild_map,
+    obey_until_served,
+    restart_gateway,
+    says,
+    set_faults,
+    shuffled,
+    start_all_but,
+    story_alone,
+)
+from record import BLOCK, SECTOR
+from space_stories import fullest, overfill
+from tenant import Tenant
+from workload import MIB, Shape, cover, request
+
+
+class ColdTenant(Tenant):
+    """It does only what the story asks."""
+
+    def __init__(self, w, size):
+        super().__init__(w, "t", Shape(size), most_snapshots=None, queues=0)
+        w.tenants.append(self)
+        self.complete(self.guests["t"], *cover("write", size * 3 // 4))
+
+    def complete(self, guest, *batches):
+        wait_until(guest.is_up, f"{guest.volume} to boot")
+        self.world.do(f"{guest.volume}'s requests", lambda: [guest.submit(batch) for batch in batches])
+
+    def changes(self):
+        """Of all kinds and sizes, to half of the objects. They keep to a few blocks of each, and so meet."""
+        draw, batch = self.random, []
+        for start in draw.sample(range(0, self.shape.size - MIB, MIB), self.shape.size // MIB // 2):
+            near = start + draw.randrange(4) * BLOCK
+            places = [(near, BLOCK)] * 6 + [(near, 3 * BLOCK), (near + SECTOR, SECTOR), (start + MIB - BLOCK, 2 * BLOCK)]
+            kind = draw.choice(["write", "write", "write", "trim", "zero"])
+            batch.append(request(kind, *draw.choice(places + [(start, MIB)] * (1 if kind == "write" else 4))))
+        return batch
+
+    def write(self):
+        for guest in self.guests.values():
+            self.complete(guest, self.changes(), [request("flush")])
+
+    def act(self, *others):
+        deletes = [self.delete_snapshot] * 3 * any(name != self.parent for name in self.snapshots)
+        action = self.random.choice([*[self.write, self.take_snapshot] * 3, self.roll_back, *deletes, *others])
+        self.cluster.note(f"ACTION {action.__name__}")
+        self.world.reached[action.__name__] += 1
+        action()
+
+    def read_everything(self):
+        for guest in self.guests.values():
+            wait_until(guest.is_up, f"{guest.volume} to boot")
+            guest.read_back()
+        for name in self.snapshots:
+            self.read_snapshot(name)
+
+
+def cut_off(w, tenant, dark):
+    """Returns when all but `dark` serve again. A snapshot may have been half taken, or half merged."""
+    cluster, others = w.cluster, [server for server in w.cluster.named("server") if server != dark]
+    guests, commands = list(tenant.guests.values()), []
+    for guest in guests:
+        wait_until(guest.is_up, f"{guest.volume} to boot")
+    if w.chance():
+        set_faults(w, others, delay_micros=w.random.choice([0, 20_000, 60_000]))
+        if (spare := [name for name in tenant.snapshots if name != tenant.parent]) and w.chance(0.6):
+            tenant.snapshots.remove(name := w.random.choice(spare))
+            commands.append(w.spawn(lambda: cluster.insist("snapshot", "delete", name, done=GONE)))
+        else:
+            commands.append(w.spawn(tenant.take_snapshot))
+        w.dwell(1.5)
+    with frozen(w, *cluster.named("manager")):  # So that no group drops a copy first.
+        set_faults(w, others, delay_micros=5_000_000)
+        time.sleep(0.1)
+        for guest in guests * w.random.randint(1, 2):
+            w.spawn(guest.machine.submit, tenant.changes())
+        time.sleep(0.5)
+        w.cut_site() if w.chance() else w.cut("gateway1", *cluster.named("server"))
+        set_faults(w, others)
+    start_all_but(w, dark)
+    w.expect_service(f"without {dark}")
+    for command in commands:
+        w.wait_for(command, "a command that a cut interrupted", 3 * PATIENCE)
+    for guest in guests:
+        wait_until(guest.is_up, f"{guest.volume} to boot")
+
+
+def medley(w, may_fill=False):
+    cluster, tenant, drained = w.cluster, ColdTenant(w, 24 * MIB), set()
+    w.stop_guest("steady")
+    cluster.must("volume", "delete", "steady")
+    dark, *dead = [any_server(w, rack) for rack in shuffled(w, cluster.racks)[:3]]
+
+    def drain():
+        drained.add(server := w.random.choice([dark, *dead, any_server(w)]))
+        cluster.run("drain", "--server", server)
+        w.dwell(2)
+
+    def cut_servers():
+        w.cut("--servers")
+        start_all_but(w, dark)
+        w.expect_service(f"after a cut, without {dark}")
+
+    def kill_gateway():
+        restart_gateway(w)
+
+    def return_briefly():
+        set_faults(w, [dark], delay_micros=w.random.choice([0, 50_000, 200_000]))
+        w.spawn(cluster.start, dark).join()
+        w.dwell(2)
+        w.cut(dark)
+        set_faults(w, [dark])
+
+    def fill_drives():
+        overfill(w)
+        if w.chance():
+            tenant.act()
+        cluster.insist("volume", "delete", "filler", "--force", done=GONE)
+        wait_until(lambda: not cluster.status()["purging_volumes"] or fullest(w) < 0.8, "the filler's room")
+
+    for _ in range(w.random.randint(2, 8)):
+        tenant.act(tenant.change_second, tenant.change_second)
+    if w.chance(0.3):
+        drain()
+    cut_off(w, tenant, dark)
+    faults = [drain, cut_servers, kill_gateway, return_briefly, *[fill_drives] * 3 * may_fill]
+    for _ in range(w.random.randint(1, 8)):
+        tenant.act(tenant.change_second, tenant.change_second, *faults)
+    if w.chance(0.3):  # The old copy catches up, wholly or in part.
+        cluster.start()
+        cluster.wait_healthy() if w.chance() else w.dwell(1)
+    time.sleep(3)
+    if comes_true(lambda: not says(w, "no witness"), 10):
+        w.reached["deaths of two drives"] += 1
+        destroy(w, *dead)
+    cluster.start()
+    obey_until_served(w, "trust-survivor", or_confirm=True)
+    w.do("every volume and snapshot to be read", tenant.read_everything)
+    for server in drained:
+        cluster.run("drain", "--server", server, "--cancel")
+    for _ in range(3):
+        tenant.act()
+    if w.chance(0.3):
+        lose_and_rebuild_map(w)
+    cluster.wait_healthy()
+    cluster.must("scrub", "--wait")
+    w.do("every volume and snapshot to be read", tenant.read_everything)
+
+
+@story_alone(light_load=True)
+def cut_off_medley(w):
+    """Snapshots, merges, rollbacks, clones and drains follow. Then the drives of two other servers are destroyed."""
+    medley(w)
+
+
+@story_alone(light_load=True, drive_size="128M")
+def cut_off_medley_on_full_drives(w):
+    """The same, but the drives also fill up while that copy is dark."""
+    with w.during(w.record.full_drives):
+        medley(w, may_fill=True)

@@ -102,6 +102,11 @@ impl Recovered {
         MapVersion { revision: self.highest_revision + EMBARGO_MARGIN, writer: WriterId(0) }
     }
 
+    /// Whether a drive has heard of another rebuild's map, against which this embargo is too low.
+    pub fn has_outgrown(&self, embargo: MapVersion) -> bool {
+        self.highest_revision > embargo.revision + REBUILD_MARGIN / 4
+    }
+
     /// Either choice would erase saved writes, so it is left to the operator.
     fn note_forks(&mut self) {
         let name = |id: &DriveId| {
@@ -133,7 +138,7 @@ impl Recovered {
         self.fault = Some(format!(
             "there are two unrelated groups {id}, one on {} and one on {}. New drives have probably \
              begun a cluster of their own in the empty etcd. Stop the servers that have new drives, \
-             run the rebuild again, and then start them",
+             run the rebuild again, and wipe those drives before you start them",
             servers(&self.found.groups[id].route.record),
             servers(rival),
         ));

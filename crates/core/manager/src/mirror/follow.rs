@@ -79,8 +79,8 @@ impl Refusal {
             Self::OldMap { .. } | Self::Config { .. } => {
                 "Run `holdfast map rebuild`, which makes a current map from the drives. Or, if \
                  etcd's newest data still exists, start etcd on that. If two etcds are running, \
-                 stop one first. An older map would undo saved writes, so this manager changes \
-                 nothing meanwhile."
+                 stop one first. If there is nothing to rebuild, restart this manager. An older \
+                 map would undo saved writes, so this manager changes nothing meanwhile."
             }
         }
     }

@@ -45,6 +45,26 @@ fn a_rebuild_undoes_no_command_that_succeeds_meanwhile_under_another_etcd() {
     assert!(succeeded > 0 && failed > 0, "{succeeded} succeeded, and {failed} failed");
 }
 
+/// The other map is in use by the time of the second survey, and its versions are above the embargo.
+#[test]
+fn a_rebuild_gives_way_to_one_that_has_ended_in_another_etcd_since_its_first_survey() {
+    let mut world = World::healthy(3, 3, 1);
+    lose_etcd_and_managers(&mut world);
+    world.managers[2].fork = Some(world.etcd.clone());
+    world.run(3);
+    world.managers[2].core.rebuild_map(world.now, APPLY);
+    while world.managers[2].core.map_rebuild().state == State::Surveying {
+        world.tick();
+    }
+    world.managers[2].cut_from_etcd = true;
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run(2);
+    world.managers[2].cut_from_etcd = false;
+    world.run(20);
+    assert_eq!(world.managers[2].core.map_rebuild().state, State::Interrupted);
+    world.volume(0, create("db", SIZE, 1));
+}
+
 fn delete(volume: &VolumeInfo) -> Request {
     Request::Delete { name: volume.name.clone(), id: Some(volume.id) }
 }

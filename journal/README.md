@@ -204,6 +204,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [One server had to supply too much of another's rebuild](bug-one-server-supplies-too-much.md)
 - [One wrong read ended the journal](bug-one-wrong-read-ends-the-journal.md)
 - [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
+- [An overruled drive was forgotten, and erased its newer copy](bug-overruled-drive-is-forgotten.md)
+- [Giving up a drive's newer writes erased the last good copy of an older block](bug-discard-erases-the-last-copy.md)
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)

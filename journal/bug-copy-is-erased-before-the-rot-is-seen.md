@@ -30,4 +30,6 @@ gives way at once if its drive is short of room.
 that had returned with nothing newer, the decision that overruled such a drive forgot it at once. A decision's own names now outlast all older ones but those of copies that are left alone. The price is that it can push out the oldest silent
 drive, as it did at first. The test is `old_names_do_not_crowd_out_a_drive_that_has_just_been_overruled`, with the planted bug `new-name-is-crowded-out`.
 
+That order and its two planted bugs are gone, now that [no name is forgotten](bug-overruled-drive-is-forgotten.md).
+
 **A second review** of those two fixes found that fault, and by reading found no way for a drive that was unlisted as dark to be released too soon, or never.

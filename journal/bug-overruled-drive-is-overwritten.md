@@ -25,5 +25,5 @@ alone in a group whose loss nobody accepted.
 **What is left.** A false alarm is still possible if an old copy is trusted beside a witness that lost its first operation. A drive that is left alone
 can be named a standby of that group, and then never answers. `trust-survivor` passes over a group whose record is changing at that moment, and must be repeated.
 A drive once judged by its saved `settled`, which has [its own fix](bug-returning-drive-misses-a-young-image.md).
-Only members are named, and at most eight for each group. Nothing joins the two histories.
+Only members were named, and at most eight for each group, which has [its own fix](bug-overruled-drive-is-forgotten.md). Nothing joins the two histories.
 The standby and `trust-survivor` [have since been fixed](bug-trust-survivor-passes-over-a-group.md).

@@ -1,15 +1,13 @@
 //! The drives that an operator has had a group go on without.
 //!
 //! Invariant: a drive is named here until it is counted again, or an operator gives up what it holds.
-//! That outlasts its membership, because it may return long after its copy has been rebuilt.
+//! That outlasts its membership, because it may return long after its copy has been rebuilt. No name makes
+//! way for another: a drive that finds its name gone takes that for an operator's word.
 
 use holdfast_block::{DriveId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::GroupRecord;
-
-/// Most of these drives never return, so the oldest are forgotten in the end.
-const MOST_OVERRULED: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overruled {
@@ -20,26 +18,24 @@ pub struct Overruled {
     pub went_on_from: Version,
 }
 
+impl Overruled {
+    /// In one record. A drive has 24 KB for each route that it saves.
+    pub const MOST: usize = 64;
+}
+
 impl GroupRecord {
-    /// Notes that this record's config goes on without these drives.
-    pub fn overrule(&mut self, drives: impl Iterator<Item = DriveId>, went_on_from: Version) {
-        self.overrule_by_worth(drives, went_on_from, |_| ());
+    /// Notes that this record's config goes on without these drives. If there is no room for all their
+    /// names, it notes none, and says so by `false`.
+    #[must_use]
+    pub fn overrule(&mut self, drives: &[DriveId], went_on_from: Version) -> bool {
+        let (config, fits) = (self.config, self.overruled.len() + drives.len() <= Overruled::MOST);
+        let names = drives.iter().map(|&drive| Overruled { drive, config, went_on_from });
+        self.overruled.extend(names.filter(|_| fits));
+        fits
     }
 
-    /// The same. If some names must be forgotten, those of least `worth` go first: a drive takes that for an
-    /// operator's word that it may erase its copy.
-    pub fn overrule_by_worth<T: Ord>(
-        &mut self,
-        drives: impl Iterator<Item = DriveId>,
-        went_on_from: Version,
-        worth: impl Fn(DriveId) -> T,
-    ) {
-        let config = self.config;
-        self.overruled.extend(drives.map(|drive| Overruled { drive, config, went_on_from }));
-        if let Some(surplus @ 1..) = self.overruled.len().checked_sub(MOST_OVERRULED) {
-            self.overruled.sort_by_key(|it| worth(it.drive));
-            self.overruled.drain(..surplus);
-        }
+    pub fn names_as_overruled(&self, drive: DriveId) -> bool {
+        self.overruled.iter().any(|it| it.drive == drive)
     }
 
     /// Whether the drive holds writes that the group has gone on without. Its `head` is its last, and
@@ -62,14 +58,15 @@ mod tests {
     use crate::RackId;
 
     #[test]
-    fn later_decisions_do_not_push_out_the_name_of_a_copy_that_is_left_alone() {
+    fn later_decisions_push_out_no_name() {
         let mut record =
-            GroupRecord::found(GroupId(0), &[98, 99].map(|it| (DriveId(it), RackId(it))));
-        for drive in (0..20).map(DriveId) {
-            record.overrule_by_worth([drive].into_iter(), Version::ZERO, |it| it == DriveId(0));
-        }
-        let is_named = |drive| record.overruled.iter().any(|it| it.drive == DriveId(drive));
-        assert!(is_named(0) && is_named(19) && record.overruled.len() == MOST_OVERRULED);
+            GroupRecord::found(GroupId(0), &[998, 999].map(|it| (DriveId(it), RackId(it))));
+        let named: Vec<_> = (0..2 * Overruled::MOST as u64)
+            .map(DriveId)
+            .filter(|&drive| record.overrule(&[drive], Version::ZERO))
+            .collect();
+        assert!(named.iter().all(|&drive| record.names_as_overruled(drive)));
+        assert_eq!((named.len(), record.overruled.len()), (Overruled::MOST, Overruled::MOST));
     }
 
     #[test]
@@ -78,7 +75,7 @@ mod tests {
         let found = GroupRecord::found(GroupId(0), &[a, b].map(|it| (it, RackId(it.0))));
         let mut record = GroupRecord { config: 5, ..found };
         let version = |config, sequence| Epoch { config, round: 1 }.at(sequence);
-        record.overrule([b, c].into_iter(), version(3, 7));
+        assert!(record.overrule(&[b, c], version(3, 7)));
         assert!(
             record.has_overruled(c, version(3, 8), 1) && record.has_overruled(c, version(4, 1), 1)
         );

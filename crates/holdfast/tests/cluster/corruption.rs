@@ -16,7 +16,8 @@ use holdfast_nbd::client::{Client, Error};
 use holdfast_store::{Change, Entry, OpenOptions, Recovery};
 
 use crate::support::{
-    BLOCK, MIB, await_merge, connect, expect_at, json, noise, open, refused, save, spec,
+    BLOCK, MIB, await_merge, await_stalled_groups, connect, expect_at, json, noise, open, refused,
+    save, spec,
 };
 
 const SIZE: usize = 16 * MIB;
@@ -366,6 +367,51 @@ fn a_drive_that_was_let_go_while_dark_brings_back_a_block_that_was_lost_meanwhil
     eventually("the repair", || Ok(scene.cluster.status()?.lost_blocks.is_empty().then_some(())))?;
     scene.cluster.wait_healthy()?;
     expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+/// Two drives are replaced, and the survivor has rotted. One of the two is then put back. It has a last
+/// write that the survivor lacks, and the only good copy of an older block.
+#[test]
+fn a_drive_whose_newer_writes_are_given_up_first_brings_back_a_lost_block() -> Result<()> {
+    const LOST: usize = 5 * MIB;
+    let mut scene = Scene::new()?;
+    let (servers, drives) = (scene.cluster.having(Role::Server)?, scene.cluster.drive_paths()?);
+    // A store that has been idle for a moment knows that its last write was no torn tail.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    scene.cluster.freeze(&servers)?;
+    scene.cluster.save_drive(&drives[0])?;
+    scene.cluster.start(&servers)?;
+    scene.cluster.wait_healthy()?;
+    scene.disk.write((LOST + BLOCK) as u64, noise(2, BLOCK))?;
+    scene.disk.flush()?;
+    // So no gateway remembers that write.
+    scene.cluster.run("volume detach precious --force")?;
+
+    scene.cluster.kill(&servers)?;
+    scene.cluster.roll_back_drive(&drives[0])?;
+    scene.corrupt(0, &[LOST])?;
+    scene.cluster.save_drive(&drives[2])?;
+    drives[1..].iter().try_for_each(|drive| scene.cluster.wipe_drive(drive))?;
+    scene.cluster.start(&servers)?;
+    await_stalled_groups(&scene.cluster)?;
+    eventually("the groups to go on", || {
+        shell::attempt(&mut scene.cluster.command("trust-survivor --all --yes"))?;
+        Ok((json(&scene.cluster, "status")?["groups"]["not_serving"] == 0).then_some(()))
+    })?;
+    scene.cluster.wait_healthy()?;
+    scene.await_problem(&["has no good copy"])?;
+
+    scene.cluster.kill(&["server3"])?;
+    scene.cluster.roll_back_drive(&drives[2])?;
+    scene.cluster.start(&["server3"])?;
+    scene.await_problem(&["a copy that is left alone may have it"])?;
+    scene.cluster.run("accept-loss --discard-newer --all --yes")?;
+    scene.cluster.wait_healthy()?;
+    eventually("the repair", || Ok(scene.cluster.status()?.lost_blocks.is_empty().then_some(())))?;
+    scene.cluster.run("volume attach precious")?;
+    let uri = scene.cluster.run("volume uri precious")?.trim().parse()?;
+    expect_at(&mut connect(&uri)?, 0, &scene.data)?;
     scene.cluster.finish()
 }
 

@@ -13,7 +13,7 @@ use holdfast_wire::control::{CopyState, Stall};
 use super::placement::Placer;
 use super::rebuild::racks;
 use super::{Step, affected, erasure};
-use crate::api::{AcceptLoss, Affected, DriveCondition, Error, ErrorKind};
+use crate::api::{AcceptLoss, Affected, DriveCondition, Duty, Error, ErrorKind};
 use crate::fleet::View;
 use crate::mirror::{Edit, Record};
 
@@ -112,7 +112,9 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
                 // Its report may be of the last config, but a stalled group's heads stand still.
                 let mut copies = view.bay(drive).into_iter().flat_map(|bay| &bay.copies);
                 let head = copies.find(|it| it.group == id).map_or(Version::ZERO, |it| it.head);
-                overrule(view, &mut next, away(view, group), head);
+                // After an accepted loss such a drive is told by its history, but that goes on here.
+                let let_go = group.let_go.iter().copied().filter(|&it| !view.is_up(it));
+                overrule(view, &mut next, away(view, group).chain(let_go), head)?;
                 trusting.insert(id, next);
             }
             None if group.trusted.is_none() && !has_settled => unsettled = Some(id),
@@ -139,24 +141,35 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
     })))
 }
 
-/// The members that nobody can ask whether they have more than those that go on.
+/// The members and witnesses that nobody can ask whether they have more than those that go on.
 fn away(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
-    group.members.iter().map(|member| member.drive).filter(move |&drive| !view.is_up(drive))
+    group.drives().filter(move |&drive| group.may_hold_blocks(drive) && !view.is_up(drive))
 }
 
-/// A record has room for only so many names. Those of drives that are gone for good go first, and those
-/// of drives that say they have newer writes go last. A drive that has only just gone may well be put
-/// back, so this decision's own names outlast the older ones.
+/// A record has room for only so many names, and only those of drives that an operator has removed make
+/// way. Any other may come back, even one that has failed or been replaced.
 fn overrule(
     view: View,
     next: &mut GroupRecord,
     drives: impl Iterator<Item = DriveId>,
     went_on_from: Version,
-) {
-    let (id, drives) = (next.id, Vec::from_iter(drives));
-    let may_return = |drive| drives.contains(&drive) || !erasure::is_given_up(view, drive);
-    let worth = |drive| (view.is_left_alone(id, drive), may_return(drive));
-    next.overrule_by_worth(drives.iter().copied(), went_on_from, worth);
+) -> Result<(), Error> {
+    let drives = Vec::from_iter(drives);
+    if next.overrule(&drives, went_on_from) {
+        return Ok(());
+    }
+    next.overruled.retain(|it| view.map.duty(it.drive) != Duty::Removed);
+    if next.overrule(&drives, went_on_from) {
+        return Ok(());
+    }
+    let oldest = next.overruled.iter().take(drives.len()).map(|it| it.drive.to_string());
+    Err(ErrorKind::Conflict.because(format!(
+        "{} has gone on without {} drives that may return with newer writes, and can keep track of \
+         no more. Give some up with `holdfast remove`, and try again. The oldest: {}",
+        next.id,
+        next.overruled.len(),
+        Vec::from_iter(oldest).join(", ")
+    )))
 }
 
 /// The drives that hold writes which their groups have gone on without.
@@ -170,29 +183,17 @@ pub fn left_alone(view: View<'_>) -> impl Iterator<Item = (GroupId, DriveId)> {
 /// Names the members that have found by themselves that the group lacks saved writes, so that they stay
 /// left alone once they have been rebuilt elsewhere.
 pub fn protect_newer_copies(view: View, group: &GroupRecord, next: &mut GroupRecord) {
-    let is_new = |&drive: &DriveId| {
-        view.copy(group, drive) == Some(&CopyState::LeftAlone)
-            && group.overruled.iter().all(|it| it.drive != drive)
-    };
-    // Such a copy may have taken operations of this config before it found out.
-    next.config = group.config + 1;
-    overrule(
-        view,
-        next,
-        group.members.iter().map(|member| member.drive).filter(is_new),
-        Version::ZERO,
-    );
+    let is_new = |&drive: &DriveId| erasure::is_yet_to_be_named(view, group, drive);
+    let mut drives = Vec::from_iter(group.members.iter().map(|it| it.drive).filter(is_new));
     // Such a copy may be the last of all the data that was given up.
     if group.lost.is_some() {
         let old = erasure::let_go(view, group).filter(|(_, copy)| copy.predates_a_loss(group));
-        let is_named = |drive| group.overruled.iter().any(|it| it.drive == drive);
-        overrule(
-            view,
-            next,
-            old.map(|(drive, _)| drive).filter(|&it| !is_named(it)),
-            Version::ZERO,
-        );
+        drives.extend(old.map(|(drive, _)| drive).filter(|&it| !group.names_as_overruled(it)));
     }
+    // Such a copy may have taken operations of this config before it found out.
+    next.config = group.config + 1;
+    // If there is no room for their names, the gate keeps them.
+    let _ = overrule(view, next, drives.into_iter(), Version::ZERO);
     next.config = group.config;
 }
 
@@ -302,7 +303,7 @@ fn after_loss<'a>(
     if has_never_served {
         return Ok(next);
     }
-    overrule(view, &mut next, away(view, group), Version::ZERO);
+    overrule(view, &mut next, away(view, group), Version::ZERO)?;
     // Configs count from 1, so believing all of them leaves out only the blocks that are absent.
     let believed_from = if keep_old_data { 1 } else { next.config };
     let loss = AcceptedLoss { last_volume: view.map.last_volume, believed_from, grown: Vec::new() };

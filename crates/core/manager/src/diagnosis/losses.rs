@@ -15,6 +15,7 @@ use crate::fleet::View;
 pub fn examine(view: View, status: &mut Status) {
     let bays = || view.reports().flat_map(|(_, report)| &report.drives);
     let mut let_go = BTreeMap::<_, Vec<_>>::new();
+    let mut left_alone = BTreeSet::new();
     let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<DriveId>)>::new();
     for (bay, loss) in bays().flat_map(|bay| bay.losses.iter().map(move |loss| (bay, loss))) {
         if let Some(volume) = view.map.volumes.get(&loss.volume) {
@@ -26,6 +27,8 @@ pub fn examine(view: View, status: &mut Status) {
                 group.flat_map(|it| erasure::unreleased(view, it)).collect()
             });
             unasked.extend(&*kept);
+            let aside = kept.iter().filter(|&&drive| view.is_left_alone(loss.group, drive));
+            left_alone.extend(aside.map(|&drive| (&volume.spec.name, drive)));
         }
     }
     for (volume, (offsets, unasked)) in by_volume {
@@ -36,6 +39,14 @@ pub fn examine(view: View, status: &mut Status) {
             status.critical(
                 format!("Volume {volume} has no good copy of the 4K at {at}."),
                 advice_to_rewrite(view, volume),
+            );
+        } else if unasked.iter().all(|&drive| left_alone.contains(&(volume, drive))) {
+            status.critical(
+                format!("Volume {volume} cannot read the 4K at {at}, but a copy that is left alone may have it."),
+                format!(
+                    "Leave that data alone until you have decided about the newer writes on {}.",
+                    name(view, unasked)
+                ),
             );
         } else if missed.is_empty() {
             status.critical(

@@ -132,9 +132,8 @@ impl Manager {
     ) -> impl Iterator<Item = GroupId> {
         let is_unknown =
             |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group).is_err();
-        let is_named = move |group: &GroupRecord| {
-            group.lists(drive) || group.overruled.iter().any(|it| it.drive == drive)
-        };
+        let is_named =
+            move |group: &GroupRecord| group.lists(drive) || group.names_as_overruled(drive);
         let is_stranger = move |it: &CopyReport| {
             matches!(it.state, CopyState::LetGo { .. })
                 && self.map.groups.get(&it.group).is_none_or(|group| !is_named(group))

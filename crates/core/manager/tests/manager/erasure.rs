@@ -1,8 +1,8 @@
 //! A drive that may hold the last good copy of a block stays in its group's record.
 
-use holdfast_block::{DriveId, Epoch, GroupId};
+use holdfast_block::{DriveId, Epoch, GroupId, Version};
 use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request, Response};
-use holdfast_map::{Endpoint, Proposal};
+use holdfast_map::{Endpoint, Overruled, Proposal};
 use holdfast_wire::control::{CopyState, Loss, ToManager};
 
 use crate::server::Bay;
@@ -94,9 +94,8 @@ fn an_old_copy_is_given_up_once_its_drive_is_replaced() {
     assert_eq!(world.load(drive), 0);
 }
 
-#[test]
-fn a_copy_that_finds_its_group_behind_is_named_before_it_is_rebuilt_elsewhere() {
-    let mut world = World::healthy(4, 8, 1);
+/// The third copy of the first group is dropped, and then says that it has writes which the group lacks.
+fn find_the_group_behind(world: &mut World) -> (DriveId, u32) {
     let group = world.groups().remove(0);
     let (counted, witnesses) = (group.counted().take(2).collect(), vec![group.standbys[0]]);
     let (config, primary, ahead) = (group.config, group.primary, group.members[2].drive);
@@ -105,8 +104,36 @@ fn a_copy_that_finds_its_group_behind_is_named_before_it_is_rebuilt_elsewhere() 
     let shard = world.servers.iter().find(|it| it.bays[0].drive == primary).unwrap().id;
     world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![drop]));
     world.run(3);
+    (ahead, config)
+}
+
+#[test]
+fn a_copy_that_finds_its_group_behind_is_named_before_it_is_rebuilt_elsewhere() {
+    let mut world = World::healthy(4, 8, 1);
+    let (ahead, config) = find_the_group_behind(&mut world);
     let group = world.groups().remove(0);
     assert!(group.has_overruled(ahead, Epoch { config, round: 1 }.at(1), 1), "{group:?}");
+}
+
+#[test]
+fn such_a_copy_stays_a_member_if_the_record_has_no_room_for_its_name() {
+    let mut world = World::healthy(4, 8, 1);
+    let mut group = world.groups().remove(0);
+    let others = Vec::from_iter((0..Overruled::MOST as u64).map(|it| DriveId(90_000 + it)));
+    group.config += 1;
+    assert!(group.overrule(&others, Version::ZERO));
+    world.put_group(&group);
+    world.run(2);
+    let (ahead, _) = find_the_group_behind(&mut world);
+
+    let mut group = world.groups().remove(0);
+    group.config += 1;
+    group.members.truncate(4);
+    group.members[3].counted_since = Some(group.config);
+    assert_eq!(group.counted().count(), 3);
+    world.put_group(&group);
+    world.run(20);
+    assert!(world.groups()[0].member(ahead).is_some(), "it would erase its newer writes");
 }
 
 #[test]

@@ -3,8 +3,8 @@ use holdfast_manager::api::{
     AcceptLoss, Affected, ErrorKind, Maintenance, NewClone, Place, PlaceKind, Request, Response,
     SnapshotName, TrustSurvivors,
 };
-use holdfast_map::{Endpoint, Proposal};
-use holdfast_wire::control::{CopyState, DriveState, Stall, ToManager};
+use holdfast_map::{Endpoint, Overruled, Proposal};
+use holdfast_wire::control::{CopyState, DriveState, Loss, Stall, ToManager};
 
 use crate::server::Bay;
 use crate::world::{GRACE_S, World, assert_says, create};
@@ -475,7 +475,7 @@ fn old_names_do_not_crowd_out_a_drive_that_has_just_been_overruled() {
     let drives = world.servers.iter().map(|server| server.bays[0].drive);
     let strangers = Vec::from_iter(drives.filter(|&it| group.member(it).is_none()));
     group.config += 1;
-    group.overrule(strangers.into_iter(), Version::ZERO);
+    assert!(group.overrule(&strangers, Version::ZERO));
     world.put_group(&group);
     world.run(2);
 
@@ -485,6 +485,76 @@ fn old_names_do_not_crowd_out_a_drive_that_has_just_been_overruled() {
     world.run(15);
     world.call(0, trust(&[group.id])).unwrap();
     assert!(world.groups()[0].overruled.iter().any(|it| it.drive == pulled));
+}
+
+/// One decision after another goes on without drives that may all come back.
+#[test]
+fn no_overruled_drive_is_forgotten_until_an_operator_removes_it() {
+    let mut world = World::healthy(4, 12, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let mut group = world.groups().remove(0);
+    let drives = world.servers.iter().map(|server| server.bays[0].drive);
+    let first = drives.into_iter().find(|&it| !group.lists(it)).unwrap();
+    let others = (1..Overruled::MOST as u64).map(|it| DriveId(90_000 + it));
+    group.config += 1;
+    for drive in [first].into_iter().chain(others) {
+        group.overruled.push(Overruled { drive, config: group.config, went_on_from: SAVED });
+    }
+    world.put_group(&group);
+    world.run(2);
+
+    stall_without_the_third_copy(&mut world);
+    let outcome = world.call(0, trust(&[group.id]));
+    assert_eq!(world.groups()[0].overruled, group.overruled, "a drive would erase its newer copy");
+    let refusal = outcome.unwrap_err().message;
+    assert!(refusal.contains("holdfast remove") && refusal.contains(&first.to_string()));
+
+    let place = Place { kind: PlaceKind::Drive, name: first.to_string() };
+    world.script.primaries_say = None;
+    for server in &mut world.servers {
+        server.up = server.bays[0].drive != first;
+    }
+    world.run(GRACE_S + 20);
+    world.call(0, Request::Remove { place }).unwrap();
+    let (away, _) = stall_without_the_third_copy(&mut world);
+    world.call(0, trust(&[group.id])).unwrap();
+    let is_named = |drive| world.groups()[0].overruled.iter().any(|it| it.drive == drive);
+    assert!(is_named(away) && !is_named(first));
+}
+
+/// It may be the only drive left to show that the survivor was an old image.
+#[test]
+fn a_witness_that_is_away_is_overruled_like_a_copy() {
+    let mut world = World::healthy(5, 5, 1);
+    let group = world.groups().remove(0);
+    let (counted, witness) = (group.counted().take(2).collect(), group.standbys[0]);
+    let (config, primary, witnesses) = (group.config, group.primary, vec![witness]);
+    let drop = Proposal { group: group.id, config, primary, counted, witnesses, close_vote: true };
+    world.script.slow_catch_up = true;
+    let shard = world.servers.iter().find(|it| it.bays[0].drive == primary).unwrap().id;
+    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![drop]));
+    world.run(2);
+    let stall = Stall::TooFewVotes { voters: vec![primary], outdated: vec![], missing: vec![] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.servers.iter_mut().find(|it| it.bays[0].drive == witness).unwrap().up = false;
+    world.run(5);
+    assert!(world.groups()[0].is_witness(witness));
+    world.call(0, trust(&[group.id])).unwrap();
+    let is_named = world.groups()[0].overruled.iter().any(|it| it.drive == witness);
+    assert!(is_named, "it would erase newer writes in silence");
+}
+
+#[test]
+fn nobody_is_told_to_overwrite_a_block_that_a_copy_which_is_left_alone_may_have() {
+    let mut world = World::healthy(5, 5, 1);
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    let away = leave_the_third_copy_alone(&mut world);
+    let group = world.groups().remove(0);
+    assert!(!group.lists(away));
+    let primary = world.servers.iter_mut().find(|it| it.bays[0].drive == group.primary).unwrap();
+    primary.bays[0].losses.push(Loss { group: group.id, volume, block: 3 });
+    world.run(3);
+    assert_says(&world.status(0), "a copy that is left alone may have it");
 }
 
 /// Such a drive takes no role in the group, so it would never answer a call to be its witness.

@@ -43,6 +43,9 @@ struct Header {
 pub struct Tails {
     /// Oldest first. None is empty.
     groups: BTreeMap<GroupId, VecDeque<Pending>>,
+    /// How many changes have joined a tail, and what that count was after each tail's last.
+    joined: u64,
+    last_joined: BTreeMap<GroupId, u64>,
     /// Those that a recovery may find in some tail, even if the change has since been taken back.
     prefixes: BTreeSet<Prefix>,
 }
@@ -77,10 +80,6 @@ impl Pending {
 }
 
 impl Tails {
-    pub fn is_empty(&self) -> bool {
-        self.groups.is_empty()
-    }
-
     pub fn groups(&self) -> Vec<GroupId> {
         self.groups.keys().copied().collect()
     }
@@ -110,6 +109,13 @@ impl Tails {
     pub fn push(&mut self, group: GroupId, change: Pending) {
         self.prefixes.insert(change.object.prefix);
         self.groups.entry(group).or_default().push_back(change);
+        self.joined += 1;
+        self.last_joined.insert(group, self.joined);
+    }
+
+    /// A number that is greater for a tail that has grown more lately, and 0 if there is no tail.
+    pub fn latest_growth(&self) -> u64 {
+        self.last_joined.values().copied().max().unwrap_or(0)
     }
 
     pub fn can_settle(&self, group: GroupId, through: Version) -> bool {
@@ -211,6 +217,7 @@ impl Tails {
             change(tail);
             if tail.is_empty() {
                 self.groups.remove(&group);
+                self.last_joined.remove(&group);
             }
         }
     }

@@ -132,17 +132,24 @@ fn a_change_may_be_taken_back_while_a_checkpoint_saves_it() {
     assert_eq!(rig.survey().data_blocks(), 0);
 }
 
-/// Otherwise a group that has stalled would keep the drive's other groups from that room.
+/// Otherwise the drive's other groups would wait for that room for as long as this one is stalled.
 #[test]
-fn a_store_that_is_short_of_room_settles_by_itself() {
-    let mut rig = Rig::small(1);
-    for sequence in 1..100 {
-        rig.store()
-            .submit_unsettled(entry(write(object(0), 0, 32, sequence)), settling(0))
-            .unwrap();
-        rig.settle();
+fn the_room_beneath_a_tail_is_expected_back_only_until_its_group_has_stalled() {
+    let (mut rig, mut sequence) = (Rig::small(1), 0);
+    while rig.store().space().writable >= 32 {
+        sequence += 1;
+        let step = write(object(0), 0, 32, sequence);
+        rig.store().submit_unsettled(entry(step), settling(0)).unwrap();
     }
-    assert!(rig.store().space().used < rig.store().space().capacity);
+    let stalled_at = rig.now;
+    rig.run_until(|rig| !rig.store().space().reclaiming);
+    assert!(!rig.store().space().reclaiming, "it is expected for ever");
+    assert!((1..=4).contains(&(rig.now - stalled_at).as_secs()), "a write takes a while to settle");
+
+    rig.store().settle(GROUP, version(sequence));
+    assert!(rig.store().space().reclaiming);
+    rig.settle();
+    assert_eq!(rig.store().space().used, 32);
 }
 
 #[test]
@@ -158,8 +165,7 @@ fn a_change_is_not_taken_back_for_more_than_lies_beneath_it() {
 }
 
 #[test]
-#[should_panic(expected = "the block beneath is gone")]
-fn known_bug_a_full_drive_keeps_nothing_beneath_an_unsettled_write() {
+fn a_full_drive_keeps_what_lies_beneath_an_unsettled_write() {
     let mut rig = Rig::small(1);
     let mut sequence = 1;
     while rig.store().space().writable > 16 {

@@ -38,8 +38,13 @@ impl Credits {
     /// Tops the credits up, and says whether it grew.
     pub fn renew(&mut self, cx: &mut Context) -> bool {
         assert!(self.flushed <= self.used && self.used <= self.granted, "credits are overdrawn");
-        // A primary keeps to the reserve's tiers only on the copies that it waits for.
-        let tier = if cx.route.record.awaits(cx.me()) { Tier::Freeing } else { Tier::Resends };
+        // A primary keeps to the reserve's tiers only on the copies that it waits for. An operation gives
+        // no room back until it is settled, so a group, which may stall, gets the last for one at a time.
+        let tier = match cx.route.record.awaits(cx.me()) {
+            false => Tier::Resends,
+            true if cx.local.store.has_tail(cx.group()) => Tier::Upkeep,
+            true => Tier::Freeing,
+        };
         let (space, reservations) = (cx.local.store.space(), &mut cx.local.reservations);
         let window_end = self.flushed + reservations.window(space);
         let is_fair = self.wanted <= window_end + u64::from(OBJECT_BLOCKS);

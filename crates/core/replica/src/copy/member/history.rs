@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use holdfast_block::{Epoch, Time, Version};
 use holdfast_store::{Refusal, Ticket};
-use holdfast_wire::peer::{Delta, Lineage, Operation};
+use holdfast_wire::peer::{Delta, Follow, Operation};
 
 use crate::context::Context;
 use crate::copy::metadata::{self, HardState, Intact};
@@ -66,9 +66,10 @@ impl History {
         Ok(())
     }
 
-    /// Records how much of its history the copy is sure to keep while it is synced to `target`. The
+    /// Records how much of its history the copy is sure to keep while it is synced to another. The
     /// sync may be abandoned, and a history may then win that has the very writes which it took back.
-    pub fn begin_sync(&mut self, cx: &mut Context, target: &Lineage) -> Result<(), Refusal> {
+    pub fn begin_sync(&mut self, cx: &mut Context, follow: &Follow) -> Result<(), Refusal> {
+        let target = &follow.lineage;
         let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
         let (head, own) = (store.head(group), metadata::lineage(store, group));
         let intact = self.hard_state.intact_in(record, head);
@@ -76,6 +77,8 @@ impl History {
         assert!(kept <= intact, "a sync proves nothing until it has ended");
         // A counted copy gets no operation until it is whole again.
         let head_still_speaks = kept == intact && record.counts(cx.me());
+        // The sync may need the room beneath those of its last writes that have since been saved.
+        cx.local.store.settle(group, kept.min(follow.settled));
         if !head_still_speaks && self.hard_state.intact != Intact::Through(kept) {
             self.hard_state.intact = Intact::Through(kept);
             cx.submit(self.hard_state.as_change(), None)?;

@@ -324,6 +324,12 @@ impl Rig {
         self.observe();
     }
 
+    /// For a test that keeps a model of its own: the store now holds this.
+    pub fn expect(&mut self, state: State) {
+        self.history.current = state;
+        self.update_listings();
+    }
+
     fn update_listings(&mut self) {
         for question in self.questions.values_mut() {
             if let Question::List { list, required, allowed } = question {

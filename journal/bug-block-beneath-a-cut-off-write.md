@@ -33,7 +33,6 @@ primary answered with an error. No primary can exclude that. So the simulator no
 | Believes what lies beneath on a copy with a gap | `stale-block-is-kept-beneath`, `gap-beneath-a-sync-is-ignored` |
 | Leaves a tail out of a checkpoint, or removes its volume's row | `checkpoint-forgets-tails`, `tail-loses-its-volume` |
 | Lets a tail hide a later, final change | `tail-hides-a-restore` |
-| Keeps tails on a full drive | `tail-keeps-the-last-room` |
 
 **The cost.** A write's journal record is about ten bytes longer, and a checkpoint under load writes a page or two more. Overwritten blocks are freed a moment later. Each read looks through its
 group's writes in flight. None of this has been timed. The drive's format changed.
@@ -45,7 +44,7 @@ unsettled again after a cut, which takes no block back further than its caller a
 
 **What is left.**
 
-- A drive that is short of room keeps nothing, since a stalled group must not keep the others from deleting. Nor does a new copy for the writes that are in flight as it becomes whole.
+- A drive that was short of room kept nothing, which has [since been fixed](bug-full-drive-keeps-nothing.md). A new copy keeps nothing for the writes that are in flight as it becomes whole.
 - The repair of an unsettled block is final, so it gives up the block beneath.
 - A standby keeps nothing. That matters only to a successor that must join a replaced witness's delta with the next one's.
 

@@ -177,3 +177,17 @@ fn a_full_drive_keeps_what_lies_beneath_an_unsettled_write() {
     rig.settle();
     assert!(rig.store().take_back(GROUP, object(1), 0, version(1)), "the block beneath is gone");
 }
+
+/// A checkpoint saves tails in the rows of metadata that are free.
+#[test]
+#[should_panic(expected = "the block beneath is gone")]
+fn known_bug_a_drive_without_free_rows_keeps_nothing_beneath_a_long_tail() {
+    let mut rig = Rig::small(1);
+    rig.commit(write(object(0), 0, 128, 1));
+    for name in 0..rig.store().metadata_free() {
+        rig.commit(change(Change::Metadata { name, value: Some(Default::default()) }, 1));
+    }
+    rig.store().submit_unsettled(entry(write(object(0), 0, 128, 2)), settling(1)).unwrap();
+    rig.settle();
+    assert!(rig.store().take_back(GROUP, object(0), 0, version(1)), "the block beneath is gone");
+}

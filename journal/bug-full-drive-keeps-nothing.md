@@ -1,0 +1,30 @@
+# A full drive kept nothing beneath its unsaved writes
+
+The remainder of [the block beneath a cut-off write](bug-block-beneath-a-cut-off-write.md).
+
+**How it showed.** A drive within its last 3% went dark with an unsaved write, the hypervisor died, and the other two copies were destroyed. The block beneath that write read as an error.
+
+**The cause.** A store that was short of room settled every tail unasked, so that a stalled group could not hold room that others were waiting for.
+
+**The fix.** It no longer does. Until it is settled, an overwrite holds room just as a write to a new block does, and those were always allowed for: guests' writes never get the last of the reserve.
+Four things had relied on the room coming back at once.
+
+| What waited for that room | Now | Its planted bug |
+|---|---|---|
+| Writers, who are refused only when no room is on its way | A tail's room is expected for 2 to 4 s after it last grew | `stalled-tail-is-waited-for` |
+| Trims and deletes, which live on the reserve's last four blocks | A group that has a tail is granted none of those, so one that stalls holds only one operation's worth | `tail-keeps-the-last-room` |
+| A returning copy's catch-up, since no operation settles its old tail | A sync begins by settling those writes that are in the new history and saved | `returning-copy-keeps-its-tail`, `sync-settles-a-cut-off-write` |
+| Undoing a cut-off write, which copied the older block from the source | A drive that lacks headroom takes the write back instead, which needs no room | `undoing-needs-room` |
+
+| Option | Why not |
+|---|---|
+| Settle only as a last resort, once a tail is old | A copy that has gone dark always has an old tail. |
+| Lend the room from compaction's reserve | Only the index knows whether a write covers anything, and a loan for one that does not is never repaid. |
+
+**Tests.** `a_full_drive_keeps_what_lies_beneath_an_unsettled_write` is the known bug's test as it was, and catches `full-drive-keeps-nothing`. `a_store_that_is_short_of_room_settles_by_itself` demanded
+the bug, and has given way to the test of the first row above. The other rows' tests are in `sync/room_tests.rs`. `undo::` in the store's torture now has an exact model of tails, on drives that fill up.
+
+**The cost.** On a drive that is all but full, the room of a group's last overwrites comes back up to a heartbeat later. A stalled group keeps that room until it serves again, and can delay another's `ENOSPC` by 4 s.
+
+**What is left.** A checkpoint saves tails in free rows of metadata, and still settles one for which there are too few (`known_bug_a_drive_without_free_rows…`). About a thousand rows are always free, and a large drive
+has 262,144, of which each volume in each of its groups takes one. Refusing writes instead would need rows set aside for every group's whole window.

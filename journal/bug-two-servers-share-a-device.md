@@ -31,8 +31,14 @@ was paused after it had found no mark took the drive without looking again. Both
 starts 10 s late. A drive that takes over 5 s for every read serves nothing.
 
 **What remains.** A write can be held up for longer than the lease, as below. Two
-servers that start together on a new, empty device can both write for a second before they stop. An owner that cannot read its mark goes
+servers that start together on a new, empty device can both write for a second before they stop. An owner that can read all but its mark goes
 on. Two servers under one name count as one owner. None of this has run on a real shared device.
+
+## An owner that could not reach the device
+
+A failed reading of the mark renewed the lease, so that one bad sector would not cost the drive. So an owner whose cable was pulled kept its lease for ever. If the drive was then given to another server and the
+cable put back, it wrote for up to a second before it next read the mark. Now a failed reading renews nothing while the drive's other requests fail too, and its probes make sure that there are some.
+`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. The cost is that a drive whose mark is a bad sector needs a restart after its path has been down for 5 s.
 
 ## A write that is held up
 

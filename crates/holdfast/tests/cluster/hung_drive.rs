@@ -1,4 +1,5 @@
-//! A server is restarted while one of its threads waits in the kernel, where no signal reaches it.
+//! A server is restarted while one of its threads waits in the kernel, where no signal reaches it, or
+//! before its drives are there.
 
 use std::fs;
 use std::process::Command;
@@ -8,7 +9,7 @@ use holdfast_campaign::shell::{self, Cleanup, Running};
 use holdfast_campaign::{Cluster, Drives, Spec, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{MIB, connect, is_root, json, noise, save, spec};
+use crate::support::{MIB, connect, expect_at, is_root, json, noise, save, spec};
 
 fn has_a_stuck_thread(pid: i32) -> Result<bool> {
     let is_stuck = |task: fs::DirEntry| {
@@ -67,5 +68,32 @@ fn a_server_whose_drive_hangs_can_be_killed_and_started_again() -> Result<()> {
     let hung = fs::File::open(&server.drives[0])?;
     assert!(hung.try_lock().is_err(), "its last writes could land after the next server's");
     drop((new, hung, thaw));
+    cluster.finish()
+}
+
+/// After a power cut an SSD can take minutes to appear. Here no group has two copies without the late ones.
+#[test]
+fn drives_that_appear_after_their_servers_have_started_are_taken_into_service() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (mut disk, data) = (connect(&cluster.volume("disk", "--size 4M")?)?, noise(1, 4 * MIB));
+    save(&mut disk, &data)?;
+    let servers = ["server1", "server2"];
+    cluster.stop(&servers)?;
+    let mut late = cluster.process(servers[0])?.drives;
+    late.extend(cluster.process(servers[1])?.drives);
+    for drive in &late {
+        fs::rename(drive, drive.with_extension("late"))?;
+    }
+    let mut started = Vec::new();
+    for server in servers {
+        let config = cluster.process(server)?.config.context("a server has a file of settings")?;
+        let mut command = Command::new(&cluster.spec().program);
+        started.push(Running::start(command.args(["server", "--config"]).arg(config))?);
+    }
+    await_conditions(&cluster, ["failed", "failed"])?;
+    late.iter().try_for_each(|drive| fs::rename(drive.with_extension("late"), drive))?;
+    cluster.wait_healthy()?;
+    expect_at(&mut disk, 0, &data)?;
+    drop(started);
     cluster.finish()
 }

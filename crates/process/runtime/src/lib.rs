@@ -10,6 +10,7 @@ mod closer;
 mod cluster_file;
 mod credentials;
 mod daemon;
+mod drive_opener;
 mod etcd_tls;
 pub mod gateway;
 mod http_server;

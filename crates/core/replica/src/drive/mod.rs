@@ -106,6 +106,10 @@ impl Drive {
         }
     }
 
+    pub fn was_never_opened(&self) -> bool {
+        self.blocks == 0
+    }
+
     pub fn open(&mut self) -> Option<&mut OpenDrive> {
         match &mut self.stage {
             Stage::Open(open) => Some(open),

@@ -52,6 +52,8 @@ pub struct Ownership {
     sent: Option<(Option<Mark>, Time)>,
     lease_ends: Option<Time>,
     has_changed_hands: bool,
+    /// The drive's latest answer, apart from any about the mark, was an error.
+    is_failing: bool,
 }
 
 impl Ownership {
@@ -63,6 +65,7 @@ impl Ownership {
             sent: None,
             lease_ends: None,
             has_changed_hands: false,
+            is_failing: false,
         }
     }
 
@@ -109,10 +112,17 @@ impl Ownership {
     /// Returns the completion unless it is of the mark.
     pub fn handle_completion(&mut self, now: Time, completion: Completion) -> Option<Completion> {
         let Some((written, sent_at)) = self.sent.take_if(|_| completion.tag == TAG) else {
+            self.is_failing = completion.result.is_err();
             return Some(completion);
         };
         // A failed write shows when the mark is read back.
         self.next = match (written, self.phase) {
+            // The path to the device may be down, while another server's is up.
+            (None, _)
+                if self.lease_ends.is_some() && completion.result.is_err() && self.is_failing =>
+            {
+                Some((None, sent_at + RENEW_AFTER))
+            }
             (None, _) => {
                 let mark = completion.result.ok().and_then(|()| Mark::decode(&completion.buffer));
                 self.judge(mark, sent_at, now)

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_drive::sim::{SimConfig, SimDrive};
+use holdfast_drive::sim::{Faults, SimConfig, SimDrive};
 use holdfast_drive::{Drive, Operation, Request, blocking};
 use holdfast_replica::{Bay, Claims, Shard};
 use holdfast_store::{OWNER_ADDRESS, PROBE_ADDRESSES};
@@ -24,6 +24,8 @@ struct Rig {
     servers: [Shard; 2],
     /// Who has sent the store's writes, without repeats.
     writers: Vec<usize>,
+    /// This server's path to the device is down, so its requests fail at once.
+    unplugged: Option<usize>,
 }
 
 fn started(server: usize) -> Shard {
@@ -34,7 +36,13 @@ fn started(server: usize) -> Shard {
 
 impl Rig {
     fn new(device: SimDrive) -> Self {
-        Self { now: Time(0), device, servers: BOTH.map(started), writers: Vec::new() }
+        Self {
+            now: Time(0),
+            device,
+            servers: BOTH.map(started),
+            writers: Vec::new(),
+            unplugged: None,
+        }
     }
 
     /// The first server has the drive open.
@@ -63,6 +71,13 @@ impl Rig {
     }
 
     fn carry_out(&mut self, server: usize, request: Request) {
+        if self.unplugged == Some(server) {
+            let mut nowhere = SimDrive::new(BLOCKS, SimConfig::default());
+            nowhere.set_faults(Faults::dead());
+            nowhere.submit(self.now, request);
+            let completion = blocking::wait(&mut nowhere, &mut self.now).unwrap();
+            return self.servers[server].handle_completion(self.now, Bay(0), completion);
+        }
         let is_stores = |block| block != OWNER_ADDRESS && !PROBE_ADDRESSES.contains(&block);
         if matches!(request.operation, Operation::Write { block, .. } if is_stores(block)) {
             self.writers.push(server);
@@ -170,6 +185,35 @@ fn a_mark_that_cannot_be_read_does_not_cost_the_drive() {
     rig.servers[0] = started(0);
     rig.run(&[0], TURNS_A_SECOND);
     assert!(rig.open()[0]);
+}
+
+/// A cable is pulled, the drive is given to the other server, and the cable is put back.
+#[test]
+fn a_server_that_cannot_reach_its_device_loses_its_lease() {
+    for back_after in 0..TURNS_A_SECOND {
+        let mut rig = Rig::in_use();
+        rig.unplugged = Some(0);
+        rig.run(&BOTH, 15 * TURNS_A_SECOND + back_after);
+        assert!(rig.open()[1]);
+        rig.unplugged = None;
+        while !rig.is_ousted(0) {
+            rig.run(&[1], 1);
+            let Some(request) = rig.next_request(0) else { continue };
+            assert!(matches!(request.operation, Operation::Read { .. }), "it writes to it again");
+            rig.carry_out(0, request);
+        }
+    }
+
+    let mut rig = Rig::in_use();
+    rig.unplugged = Some(0);
+    rig.run(&[0], 15 * TURNS_A_SECOND);
+    rig.unplugged = None;
+    rig.run(&[0], 3 * TURNS_A_SECOND);
+    assert_eq!(
+        rig.servers[0].report().drives[0].state,
+        DriveState::Starting,
+        "nobody has claimed it"
+    );
 }
 
 /// It has not waited, so both have written. Neither's idea of the drive can be trusted.

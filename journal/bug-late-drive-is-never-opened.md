@@ -1,0 +1,20 @@
+# A drive that appeared after its server had started was never opened
+
+Promise L1. The outside check's story `late-drives` found it.
+
+**How it showed.** After a power cut an SSD can take minutes to appear, or to answer its first read, and the service waits only for the network. Such a drive stayed failed until somebody restarted its
+server. With most drives late, all 48 groups stayed down, and `status` said that drives which existed did not.
+
+**The cause.** A server tried to open each drive once, for at most 10 s.
+
+**The fix.** Each drive's thread goes on trying, once a second, and hands the drive to its shard whenever it opens (`runtime/src/drive_opener.rs`). It gives up on one that is locked, since that is somebody else's,
+and on one that is unfit. It leaves a file alone until that has not changed for 2 s, or it could format one that is half copied.
+
+systemd looks up the paths in `DeviceAllow` only when it starts a service, so the packaged server is forbidden a late device. It then exits, to be started again. It does so only if the path has just appeared,
+so a drive that nobody has allowed cannot keep it restarting.
+
+**What was weighed.** Restarting for every late drive would be simpler. But one that always takes over 10 s to open would then silence its eleven neighbours every few seconds.
+
+**Tests.** `drives_that_appear_after_their_servers_have_started…` uses real processes, and catches `late-drive-is-never-opened`. The suite does not cover the exit under systemd, nor an open that is slow.
+
+**The cost.** Under systemd, a server restarts for each batch of late drives. A drive that is missing for over 4 s still counts as failed meanwhile, so some of its copies may be rebuilt needlessly.

@@ -5,5 +5,4 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 
 OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
-    "late-drives": "a drive that appears after its server has started is never opened (L1)",
 }

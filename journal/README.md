@@ -187,6 +187,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
 - [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
 - [A manager that had missed a revocation obeyed that credential](bug-manager-misses-a-revocation.md)
+- [A process with the wrong checksum key was let in](bug-wrong-key.md)
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)

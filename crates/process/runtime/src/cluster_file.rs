@@ -1,6 +1,7 @@
 //! The one file that every process and command of a cluster shares.
 //!
 //! Invariant: it holds secrets, so only its owner can read it, and neither logs nor errors quote it.
+//! The cluster's id is made from its checksum key, so peers that agree on the id have the same key.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 use holdfast_block::{ChecksumKey, ClusterId};
 use holdfast_map::ManagerId;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::Encryption;
 
@@ -64,6 +66,14 @@ pub struct Secrets {
     pub checksum: [u8; 32],
 }
 
+impl Secrets {
+    fn cluster_id(&self) -> ClusterId {
+        let digest =
+            Sha256::new().chain_update("cluster id ").chain_update(self.checksum).finalize();
+        ClusterId(u64::from_be_bytes(*digest.first_chunk().expect("SHA-256 is longer")))
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterFileError {
     #[error(
@@ -89,9 +99,17 @@ impl ClusterFile {
         let [ca, certificate, key] =
             ["ca.pem", "certificate.pem", "key.pem"].map(|name| Path::new("etcd-tls").join(name));
         let etcd = EtcdAccess { endpoints: etcd_endpoints, ca, certificate, key };
-        let (id, secrets) = (ClusterId(rand::random()), Secrets { checksum: rand::random() });
+        let secrets = Secrets { checksum: rand::random() };
         let (encryption, folder) = (Encryption::default(), folder.into());
-        Self { id, gateway: None, encryption, managers, etcd, secrets, folder }
+        Self {
+            id: secrets.cluster_id(),
+            gateway: None,
+            encryption,
+            managers,
+            etcd,
+            secrets,
+            folder,
+        }
     }
 
     pub fn find(named: Option<&Path>) -> Result<Self, ClusterFileError> {
@@ -140,6 +158,8 @@ impl ClusterFile {
         })?;
         if !(1..=usize::from(u16::MAX)).contains(&file.managers.len()) {
             return Err("it must list at least one manager".into());
+        } else if file.id != file.secrets.cluster_id() {
+            return Err("its id and its checksum key do not belong together; copy both from a machine that works".into());
         }
         Ok(file)
     }
@@ -213,6 +233,14 @@ mod tests {
         let owner = fs::metadata(&path).unwrap().uid();
         assert_eq!(ClusterFile::in_clone(&start, owner).as_ref(), Some(&path));
         assert!(owner == 0 || ClusterFile::in_clone(&start, owner + 1).as_ref() != Some(&path));
+    }
+
+    #[test]
+    fn a_mistyped_checksum_key_is_refused() {
+        let mut file = example();
+        file.secrets.checksum[31] ^= 1;
+        let complaint = ClusterFile::parse(&toml::to_string(&file).unwrap()).err().unwrap();
+        assert!(complaint.contains("do not belong together"), "{complaint}");
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct Visits {
     pub newest_writer: u64,
     /// The latest invitation was the owner's own, so it still holds if the volume now moves away.
     pub is_owner_invited: bool,
+    /// As [`Visitor::offered_since`], for the owner.
+    pub offered_since: u64,
 }
 
 /// A gateway that offers the volume to its guests, and serves them through the owner.
@@ -37,6 +39,8 @@ pub struct Visitor {
     pub gateway: GatewayId,
     /// The serial at which it was last invited, or else lost the volume.
     pub since: u64,
+    /// The [date](Visits::date) from which it has offered the volume without a break, as visitor or owner.
+    pub offered_since: u64,
     /// If not, it is only the volume's last owner. It may flush, and have the volume back until a guest has
     /// had that elsewhere.
     pub is_invited: bool,
@@ -122,6 +126,13 @@ impl Visits {
     /// at different times, so the earlier of two guests could seem the later.
     pub fn date(&self) -> u64 {
         self.serial.saturating_sub(self.undated)
+    }
+
+    /// A destination on this gateway's host is out of date if it opened the volume before this date.
+    /// While the host had no part in the volume, nobody noted for its sake who wrote.
+    pub fn least_date(&self, gateway: GatewayId) -> u64 {
+        let offered_since = self.visitor(gateway).map_or(self.offered_since, |it| it.offered_since);
+        self.newest_writer.max(offered_since)
     }
 
     pub fn visitor(&self, gateway: GatewayId) -> Option<&Visitor> {

@@ -466,7 +466,7 @@ impl Lane {
         };
         let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
         let is_new = matches!(state, ClientState::New(_));
-        let is_overtaken = is_new && joined < visits.newest_writer;
+        let is_overtaken = is_new && joined < visits.least_date(self.cx.config.id.gateway);
         if is_overtaken && origin == Origin::Remote {
             return self.dismiss(id);
         }

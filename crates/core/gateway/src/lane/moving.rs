@@ -38,7 +38,8 @@ impl Lane {
                 {
                     self.with_volume(id.volume, |volume, cx| {
                         // The visitor may not have heard yet.
-                        let newest = volume.newest_writer.max(volume.grant.visits.newest_writer);
+                        let least = volume.grant.visits.least_date(peer.gateway);
+                        let newest = volume.newest_writer.max(least);
                         if id.joined.is_some_and(|joined| joined < newest) {
                             return caller.answer(cx, Err(Error::Superseded));
                         }
@@ -151,7 +152,7 @@ impl Lane {
         // After the gateway's restart, QEMU reconnects an idle disk only when the guest next uses it.
         let is_expected = |it: Resident| {
             it.term.is_none()
-                && it.joined >= visits.newest_writer
+                && it.joined >= visits.least_date(me.gateway)
                 && !self.is_connected(id, it.guest)
         };
         let residents = || self.residents.of(&self.cx, &visit.grant);

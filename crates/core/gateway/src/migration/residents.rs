@@ -125,7 +125,7 @@ impl Residents {
 
     /// A destination that is still empty remembers nothing of the disk, so no writer has overtaken it.
     pub fn excuse_waiting(&mut self, cx: &mut Context, grant: &Grant) {
-        let joined = grant.visits.newest_writer;
+        let joined = grant.visits.least_date(cx.config.id.gateway);
         let is_behind = |it: &Resident| it.term.is_none() && it.joined < joined;
         let behind = self.open(cx, grant).filter(|note| is_behind(&note.resident));
         for Note { resident, presence } in behind.copied().collect::<Vec<_>>() {

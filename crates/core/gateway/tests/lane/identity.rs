@@ -259,6 +259,21 @@ fn a_guest_that_has_only_read_is_refused_once_a_later_one_has_written() {
     assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED);
 }
 
+/// The gateway is down from before its host is sent away until it has been invited again.
+#[test]
+fn a_destination_of_an_earlier_visit_goes_on_only_if_it_is_seen_to_wait() {
+    for awaits in [false, true] {
+        let mut rig = with_arrival(Origin::Local(NEWCOMER));
+        rig.host.set_awaiting(NEWCOMER, awaits);
+        rig.kill();
+        change_visits(&mut rig, |grant| {
+            grant.visits.visitors[0].offered_since = grant.visits.date()
+        });
+        assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED.filter(|_| !awaits));
+        assert_eq!(ask_anew(&mut rig, GuestId(79), write(0, 1)), None);
+    }
+}
+
 /// Its source opened the volume first, but at a gateway that had heard of one more change.
 #[test]
 fn a_destination_is_not_overtaken_because_its_gateway_missed_some_tidying_up() {

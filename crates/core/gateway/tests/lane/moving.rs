@@ -26,6 +26,7 @@ pub fn ask_for_volume(rig: &mut Rig, reason: Reason) {
         grant.visits.visitors = vec![Visitor {
             gateway: THERE,
             since: 0,
+            offered_since: 0,
             is_invited: true,
             extensions: 0,
             is_present: false,
@@ -44,6 +45,7 @@ pub fn hand_over(rig: &mut Rig, to: GatewayId) {
         grant.visits.visitors = vec![Visitor {
             gateway: from,
             since: 0,
+            offered_since: 0,
             is_invited: true,
             extensions: 0,
             is_present: false,
@@ -137,6 +139,7 @@ fn an_invitation_runs_out_after_a_day_of_writes_whatever_the_visitor_says() {
     let visitor = Visitor {
         gateway: THERE,
         since: 7,
+        offered_since: 0,
         is_invited: true,
         extensions: 0,
         is_present: true,

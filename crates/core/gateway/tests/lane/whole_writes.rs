@@ -173,6 +173,7 @@ fn a_handover_waits_for_a_write_that_the_next_process_must_finish() {
         grant.visits.visitors = vec![Visitor {
             gateway: to,
             since: 0,
+            offered_since: 0,
             is_invited: true,
             extensions: 0,
             is_present: true,

@@ -17,9 +17,14 @@ const MOST_VISITORS: usize = 4;
 /// What a gateway reported: the move, and the serial that it was meant for.
 pub type Proposal = (GatewayId, u64, Move);
 
-/// For an attachment that begins or ends in `generation` by an operator's word.
-pub fn afresh(old: &Visits, generation: u64) -> Visits {
-    let terms = Terms { first: generation, current: generation, previous: None };
+/// For an attachment to `gateway` that begins in `generation` by an operator's word.
+pub fn afresh(old: &Visits, gateway: GatewayId, generation: u64) -> Visits {
+    let new = emptied(old, Terms { first: generation, current: generation, previous: None });
+    let offered_since = old.visitor(gateway).map_or(new.date(), |it| it.offered_since);
+    Visits { offered_since, ..new }
+}
+
+fn emptied(old: &Visits, terms: Terms) -> Visits {
     // A visitor's guests go on if the volume is forced onto it, but not one that has been overtaken.
     let Visits { serial, undated, newest_writer, .. } = *old;
     Visits { serial: serial + 1, undated, newest_writer, terms, ..Visits::default() }
@@ -43,9 +48,9 @@ pub fn ended(old: &Visits) -> Visits {
     match old.visitors.is_empty() {
         true => old.clone(),
         false => Visits {
-            terms: old.terms,
             has_remote_clients: old.has_remote_clients,
-            ..afresh(old, 0)
+            offered_since: old.offered_since,
+            ..emptied(old, old.terms)
         },
     }
 }
@@ -75,12 +80,15 @@ pub fn invite<'a>(
         return Ok(Step::Done(volume));
     }
     let mut volume = volume.clone();
+    volume.visits.serial += 1;
+    let date = volume.visits.date();
     let Visits { serial, visitors, handover, is_owner_invited, .. } = &mut volume.visits;
-    (*serial, *is_owner_invited) = (*serial + 1, owner.gateway == gateway);
+    *is_owner_invited = owner.gateway == gateway;
     if *is_owner_invited {
         return Ok(Step::Edit(layers::save(map, volume)));
     } else if let Some(known) = visitors.iter_mut().find(|it| it.gateway == gateway) {
-        *known = Visitor { is_present: known.is_present, ..newcomer(gateway, *serial, true) };
+        let invited = newcomer(gateway, *serial, known.offered_since, true);
+        *known = Visitor { is_present: known.is_present, ..invited };
         return Ok(Step::Edit(layers::save(map, volume)));
     }
     checks::check_room_at(map, gateway)?;
@@ -93,7 +101,7 @@ pub fn invite<'a>(
             ))
         })?);
     }
-    visitors.push(newcomer(gateway, *serial, true));
+    visitors.push(newcomer(gateway, *serial, date, true));
     Ok(Step::Edit(layers::save(map, volume)))
 }
 
@@ -103,19 +111,13 @@ pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>
     if volume.visits.visitors.is_empty() {
         return Ok(Step::Done(volume));
     }
-    let mut visits = ended(&volume.visits);
-    overtake_destinations(&mut visits);
+    let visits = ended(&volume.visits);
     Ok(Step::Edit(layers::save(map, VolumeRecord { visits, ..volume.clone() })))
 }
 
-/// Once they have been sent away, the owner no longer says who writes. So a guest that has reached one
-/// of them must count as out of date, in case its host is invited again or is given the volume.
-fn overtake_destinations(visits: &mut Visits) {
-    visits.newest_writer = visits.date();
-}
-
-fn newcomer(gateway: GatewayId, since: u64, is_invited: bool) -> Visitor {
-    Visitor { gateway, since, is_invited, extensions: 0, is_present: false, refused: None }
+fn newcomer(gateway: GatewayId, since: u64, offered_since: u64, is_invited: bool) -> Visitor {
+    let (extensions, is_present, refused) = (0, false, None);
+    Visitor { gateway, since, offered_since, is_invited, extensions, is_present, refused }
 }
 
 pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
@@ -145,13 +147,8 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         }
         (Move::Leave, None) => drop(visitors.remove(place(by)?)),
         (Move::Dismiss { gateway, since }, pending) if by == owner && !was_yielded => {
-            let gone = visitors.remove(place(gateway).filter(|&it| visitors[it].since == since)?);
+            visitors.remove(place(gateway).filter(|&it| visitors[it].since == since)?);
             *handover = pending.filter(|it| it.to != gateway);
-            // Another visitor's guest may be on its way, and keeps the record up to date meanwhile.
-            if gone.is_present && !visitors.iter().any(|it| it.is_present) {
-                volume.visits.undated -= 1;
-                overtake_destinations(&mut volume.visits);
-            }
         }
         (Move::Extend { gateway, since, extensions }, None) if by == owner => {
             let is_due = |it: &Visitor| it.since == since && it.extensions < extensions;
@@ -191,11 +188,13 @@ fn hand_over(volume: &mut VolumeRecord, Handover { to, reason, .. }: Handover) -
     let former = volume.attachment.replace(Attachment { gateway: to, releasing: false })?;
     let (since, is_invited) =
         (volume.visits.serial, std::mem::take(&mut volume.visits.is_owner_invited));
+    let takers_since = volume.visits.visitor(to)?.offered_since;
+    let offered_since = std::mem::replace(&mut volume.visits.offered_since, takers_since);
     let Visits { visitors, handover, is_yielded, terms, has_remote_clients, .. } =
         &mut volume.visits;
     (*handover, *is_yielded, *has_remote_clients) = (None, false, false);
     visitors.retain(|it| it.gateway != to);
-    visitors.push(newcomer(former.gateway, since, is_invited));
+    visitors.push(newcomer(former.gateway, since, offered_since, is_invited));
     let next = if reason == Reason::Return { terms.previous? } else { volume.generation };
     terms.previous = Some(std::mem::replace(&mut terms.current, next));
     Some(())

@@ -192,7 +192,7 @@ pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
         _ => {
             checks::check_room_at(map, gateway)?;
             let (generation, attachment) = (volume.generation + 1, Some(wanted));
-            let visits = visits::afresh(&volume.visits, generation);
+            let visits = visits::afresh(&volume.visits, gateway, generation);
             let attached = VolumeRecord { spec, generation, attachment, visits, ..volume.clone() };
             Ok(layers::change(map, volume, attached))
         }

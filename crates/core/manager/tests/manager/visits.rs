@@ -50,6 +50,10 @@ fn make_now(world: &mut World, gateway: &str, step: Move) -> VolumeInfo {
     make(world, gateway, serial, step)
 }
 
+fn least_date(world: &mut World, gateway: &str) -> u64 {
+    grants(world, gateway)[0].visits.least_date(GatewayId::named(gateway))
+}
+
 fn ask_for(gateway: &str) -> Move {
     Move::Ask(Handover { to: GatewayId::named(gateway), reason: Reason::Arrival, asker: None })
 }
@@ -77,8 +81,7 @@ fn news_of_a_writer_voids_a_request_and_outlasts_the_visit() {
     assert!(!make_now(&mut world, "a", Move::NewWriter(joined)).visitors[0].awaits_handover);
     assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, joined);
     world.volume(0, Request::Dismiss { name: "db".into() });
-    let visits = &grants(&mut world, "a")[0].visits;
-    assert_eq!(visits.newest_writer, visits.date());
+    assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, joined);
 }
 
 /// Its guest has arrived and stays idle. Others then write, of whom the owner has nobody to tell.
@@ -95,9 +98,8 @@ fn a_destination_that_has_been_dismissed_is_out_of_date_and_a_later_one_is_not()
             false => world.volume(0, Request::Dismiss { name: "db".into() }),
         };
         world.volume(0, attach("b", true));
-        let visits = &grants(&mut world, "b")[0].visits;
-        assert!(joined < visits.newest_writer, "a stale guest goes on");
-        assert!(visits.newest_writer <= visits.date());
+        assert!(joined < least_date(&mut world, "b"), "a stale guest goes on");
+        assert!(least_date(&mut world, "b") <= grants(&mut world, "b")[0].visits.date());
     }
 }
 
@@ -105,17 +107,18 @@ fn a_destination_that_has_been_dismissed_is_out_of_date_and_a_later_one_is_not()
 fn the_end_of_one_visit_spares_anothers_destination() {
     let mut world = visited();
     world.volume(0, invite("c"));
+    let joined = grants(&mut world, "c")[0].visits.date();
     ["b", "c"].into_iter().for_each(|it| _ = make_now(&mut world, it, Move::Present));
     let (gateway, since) =
         (GatewayId::named("b"), grants(&mut world, "a")[0].visits.visitors[0].since);
     assert_eq!(make_now(&mut world, "a", Move::Dismiss { gateway, since }).visitors.len(), 1);
     assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, 0);
+    assert_eq!(least_date(&mut world, "c"), joined);
 }
 
 /// Once the other has gone too, the owner has nobody to tell of its writers.
 #[test]
-#[should_panic(expected = "a stale guest goes on")]
-fn known_bug_an_invitation_that_runs_out_beside_another_overtakes_no_destination() {
+fn an_invitation_that_runs_out_beside_another_overtakes_its_destination() {
     let mut world = visited();
     let visits = |world: &mut World| grants(world, "a")[0].visits.clone();
     world.volume(0, invite("c"));
@@ -125,7 +128,47 @@ fn known_bug_an_invitation_that_runs_out_beside_another_overtakes_no_destination
     make_now(&mut world, "a", Move::Dismiss { gateway, since });
     assert_eq!(make_now(&mut world, "c", Move::Leave).visitors.len(), 0);
     world.volume(0, attach("b", true));
-    assert!(joined < grants(&mut world, "b")[0].visits.newest_writer, "a stale guest goes on");
+    assert!(joined < least_date(&mut world, "b"), "a stale guest goes on");
+}
+
+/// Its gateway never said that it had a guest, so the owner recorded no writer for it.
+#[test]
+fn however_a_visit_ends_its_destination_is_out_of_date_in_the_next() {
+    let run_out = |world: &mut World| {
+        let (gateway, since) =
+            (GatewayId::named("b"), grants(world, "a")[0].visits.visitors[0].since);
+        make_now(world, "a", Move::Dismiss { gateway, since });
+    };
+    let crowd_out =
+        |world: &mut World| _ = ["c", "d", "e", "f"].map(|it| world.volume(0, invite(it)));
+    let dismiss = |world: &mut World| _ = world.volume(0, Request::Dismiss { name: "db".into() });
+    for end in [run_out, crowd_out, dismiss] {
+        let mut world = visited();
+        let joined = least_date(&mut world, "b");
+        end(&mut world);
+        world.volume(0, invite("b"));
+        let today = grants(&mut world, "b")[0].visits.date();
+        assert!(joined < today && least_date(&mut world, "b") == today, "a stale guest goes on");
+        make_now(&mut world, "b", ask_for("b"));
+        make_now(&mut world, "a", Move::Yield);
+        make_now(&mut world, "b", Move::Take);
+        assert_eq!(least_date(&mut world, "b"), today);
+    }
+}
+
+#[test]
+fn no_destination_is_put_out_of_date_while_its_host_offers_the_volume() {
+    let mut world = visited();
+    let least_dates = |world: &mut World| ["a", "b"].map(|it| least_date(world, it));
+    let before = least_dates(&mut world);
+    assert_eq!(before[1], grants(&mut world, "b")[0].visits.date());
+    world.volume(0, invite("b"));
+    make_now(&mut world, "b", ask_for("b"));
+    make_now(&mut world, "a", Move::Yield);
+    make_now(&mut world, "b", Move::Take);
+    assert_eq!(least_dates(&mut world), before);
+    world.volume(0, attach("a", true));
+    assert_eq!(least_date(&mut world, "a"), before[0]);
 }
 
 /// The visitor's guests go on, so one that has been overtaken must still be known.

@@ -21,6 +21,7 @@ import fork_stories  # noqa: F401
 import gateway_stories  # noqa: F401
 import limp_stories  # noqa: F401
 import map_stories  # noqa: F401
+import mistake_stories  # noqa: F401
 import ownership_stories  # noqa: F401
 import redial_stories  # noqa: F401
 import refusal_stories  # noqa: F401

@@ -1,0 +1,79 @@
+"""Stories in which somebody who works on the machines moves or mistypes something."""
+
+import os
+import re
+import time
+
+from faults import (
+    by_hand,
+    destroy,
+    extra_volume,
+    fill,
+    holders,
+    obey_until_served,
+    shuffled,
+    story_alone,
+)
+from workload import MIB, cover
+
+
+def all_drives(w):
+    return [drive for server in w.cluster.named("server") for drive in w.cluster.drives(server)]
+
+
+@story_alone(light_load=True, drives=2)
+def drives_change_racks(w):
+    """With the power off, drives are put back into any bays of any racks. No write may then be saved in one rack alone."""
+    cluster = w.cluster
+    with extra_volume(w, "cold", 48 * MIB) as guest:
+        fill(w, guest)
+        w.cut("--servers") if w.chance() else w.cut_site()
+        bays = w.random.sample(all_drives(w), w.random.choice([2, 4, len(all_drives(w))]))
+        cluster.note(f"the drives in {bays} move on by one")
+        for source, target in zip([*bays, f"{bays[0]}.moving"], [f"{bays[0]}.moving", *bays]):
+            os.rename(source, target)
+        cluster.start()
+        w.expect_service("from drives that have moved")
+        if w.chance():
+            cluster.wait_healthy()
+        least = 2 if cluster.run("wait", "healthy", "--timeout", "1s").returncode else 3
+        for write in fill(w, guest, 12 * MIB):
+            if len(racks := {cluster.layout[server]["rack"] for server in holders(w, write)}) < least:
+                w.complain("5", f"write {write.id} was saved only in {racks}")
+        lit, *dark = shuffled(w, cluster.racks)
+        w.cut(*[server for rack in dark for server in cluster.named("server", rack)])
+        w.outage(3)
+        cluster.start()
+        cluster.wait_healthy()
+        destroy(w, *[server for rack in dark[:2] for server in cluster.named("server", rack)])
+        cluster.start()
+        obey_until_served(w, "trust-survivor", or_confirm=True)
+
+
+def file_with_another_key(w):
+    text, path = (w.cluster.folder / "cluster.toml").read_text(), w.cluster.folder / "mistyped.toml"
+    path.write_text(re.sub(r'(checksum = ".*)(.)"', lambda it: f'{it[1]}{"1" if it[2] == "0" else "0"}"', text))
+    assert path.read_text() != text
+    return path
+
+
+@story_alone(light_load=True, servers=1)
+def wrong_key(w):
+    """One process at a time has a cluster file with another checksum key. It need not work, but must ruin nothing."""
+    cluster, file = w.cluster, file_with_another_key(w)
+    with extra_volume(w, "cold", 24 * MIB) as guest:
+        fill(w, guest)
+        for name in shuffled(w, ["gateway1", "manager1", "server1", "server2"]):
+            cluster.kill(name)
+            if name == "server2":
+                destroy(w, name)
+            settings = cluster.folder / f"{name}-mistyped.toml"
+            settings.write_text(open(cluster.layout[name]["config"]).read().replace("cluster.toml", file.name))
+            with by_hand(w, "--cluster", file, cluster.layout[name]["role"], "--config", settings):
+                w.send("cold", *cover("write", 4 * MIB))
+                time.sleep(8)
+                cluster.run("status")
+            cluster.start()
+            w.expect_service(f"once {name} has the right key")
+            cluster.wait_healthy()
+            cluster.must("scrub", "--wait")

@@ -67,9 +67,12 @@ class ColdTenant(Tenant):
             self.read_snapshot(name)
 
 
-def cut_off(w, tenant, dark):
-    """Returns when all but `dark` serve again. A snapshot may have been half taken, or half merged."""
-    cluster, others = w.cluster, [server for server in w.cluster.named("server") if server != dark]
+def cut_off(w, tenant, reached, dark):
+    """Writes reach only some servers. Returns when all but `dark` serve again.
+
+    A snapshot may have been half taken, or half merged.
+    """
+    cluster, others = w.cluster, [server for server in w.cluster.named("server") if server not in reached]
     guests, commands = list(tenant.guests.values()), []
     for guest in guests:
         wait_until(guest.is_up, f"{guest.volume} to boot")
@@ -134,7 +137,7 @@ def medley(w, may_fill=False):
         tenant.act(tenant.change_second, tenant.change_second)
     if w.chance(0.3):
         drain()
-    cut_off(w, tenant, dark)
+    cut_off(w, tenant, [dark], dark)
     faults = [drain, cut_servers, kill_gateway, return_briefly, *[fill_drives] * 3 * may_fill]
     for _ in range(w.random.randint(1, 8)):
         tenant.act(tenant.change_second, tenant.change_second, *faults)
@@ -170,3 +173,29 @@ def cut_off_medley_on_full_drives(w):
     """The same, but the drives also fill up while that copy is dark."""
     with w.during(w.record.full_drives):
         medley(w, may_fill=True)
+
+
+@story_alone(light_load=True)
+def cut_offs_in_turn(w):
+    """Writes are cut off again and again, on any drives, also while an earlier victim catches up or has a witness.
+
+    At last the cluster is called healthy, so two whole racks can be destroyed.
+    """
+    cluster, tenant, servers = w.cluster, ColdTenant(w, 24 * MIB), w.cluster.named("server")
+    for _ in range(w.random.randint(3, 5)):
+        reached = shuffled(w, servers)[: w.random.randint(1, len(servers) // 2)]
+        cut_off(w, tenant, reached, w.random.choice([reached[0], reached[0], any_server(w)]))
+        for _ in range(w.random.randint(0, 4)):
+            tenant.act(tenant.change_second, tenant.change_second)
+        if w.chance():
+            set_faults(w, servers, delay_micros=w.random.choice([0, 50_000]))
+            cluster.start()
+            w.dwell(1)
+    set_faults(w, servers)
+    cluster.start()
+    cluster.wait_healthy()
+    cluster.must("scrub", "--wait")  # It compares the copies.
+    destroy(w, *[server for rack in shuffled(w, cluster.racks)[:2] for server in cluster.named("server", rack)])
+    cluster.start()
+    obey_until_served(w, "trust-survivor", or_confirm=True)
+    w.do("every volume and snapshot to be read", tenant.read_everything)

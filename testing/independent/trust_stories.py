@@ -1,10 +1,11 @@
 """Stories about credentials, and about clients that send nonsense."""
 
+import http.client
 import json
 import shutil
 import socket
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 from cluster import tls_context
 from faults import (
@@ -86,6 +87,29 @@ def revocation(w):
     time.sleep(2)
     if call(w, f"admin-{name}", "GET", "/v1/status"):
         w.complain("trust", f"admin-{name} was revoked, and works again")
+
+
+@story_alone(light_load=True)
+def held_requests(w):
+    """A thief begins requests while his credentials are good, and sends the last byte of each long after they have ended."""
+    cluster, held = w.cluster, {}
+    address = cluster.layout["manager1"]["addresses"][1]
+    cluster.must("credential", "issue", "admin", "revoked")
+    cluster.must("credential", "issue", "admin", "expired", "--valid-for", "5s")
+    for name in ("revoked", "expired"):
+        for path, body in {"/v1/volumes": {"name": name, "size_bytes": MIB}, "/v1/map/rebuild": {"apply": True}}.items():
+            context, body = tls_context(cluster.folder / "credentials" / f"admin-{name}.pem"), json.dumps(body).encode()
+            connection = held[name, path] = http.client.HTTPSConnection(address, context=context, timeout=20)
+            connection.request("POST", path, body[:-1], {"content-type": "application/json", "content-length": len(body)})
+    time.sleep(1)
+    cluster.must("credential", "revoke", "admin-revoked")
+    for name, seconds in ("revoked", 2), ("expired", 15):
+        time.sleep(seconds)
+        for path in [path for owner, path in held if owner == name]:
+            with suppress(OSError, http.client.HTTPException), closing(held[name, path]) as connection:
+                connection.send(b"}")
+                if connection.getresponse().status < 300:
+                    w.complain("trust", f"POST {path} was obeyed for a credential that was {name} by then")
 
 
 @story

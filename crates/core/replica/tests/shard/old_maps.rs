@@ -219,7 +219,7 @@ fn a_copy_that_is_left_alone_does_not_refute_the_map_that_is_rebuilt_from_it() {
     }
     let mut without = eviction();
     without.record.history_from = 9;
-    without.record.overrule([DriveId(1)].into_iter(), Default::default());
+    assert!(without.record.overrule(&[DriveId(1)], Default::default()));
     order(&mut shard, now, (0, 10), without.clone());
     let reported = |shard: &mut Shard| {
         let copy = shard.report().drives.remove(0).copies.remove(0);

@@ -59,11 +59,6 @@ enum Stage {
 }
 
 impl Stage {
-    fn overtaken() -> Self {
-        let why = "another rebuild has taken over, or etcd has been replaced again";
-        Self::Ended(State::Interrupted, why.to_owned())
-    }
-
     fn not_needed() -> Self {
         let why = "etcd holds a map that the drives have confirmed, so it is current";
         Self::Ended(State::NotNeeded, why.to_owned())
@@ -261,11 +256,13 @@ impl Manager {
             let Some(recovered) = self.go_on_surveying(now, &mut survey) else {
                 return Stage::Writing(refill, Some(survey));
             };
-            if self.map_rebuilds.embargo.is_some_and(|it| recovered.has_outgrown(it)) {
-                return Stage::overtaken();
-            }
             if let Some(why) = self.objection_to(&recovered) {
                 return Stage::Ended(State::Interrupted, why);
+            }
+            if self.map_rebuilds.embargo.is_some_and(|it| recovered.has_outgrown(it)) {
+                self.map_rebuilds.embargo = Some(recovered.embargo());
+                refill.look_again();
+                return self.go_on_writing(now, refill, None);
             }
             refill.fill(recovered);
         }
@@ -273,7 +270,10 @@ impl Manager {
         match refill.outcome() {
             None => Stage::Writing(refill, None),
             Some(RefillOutcome::Written) => Stage::Loading { since: now },
-            Some(RefillOutcome::Overtaken) => Stage::overtaken(),
+            Some(RefillOutcome::Overtaken) => {
+                let why = "another rebuild has taken over, or etcd has been replaced again";
+                Stage::Ended(State::Interrupted, why.to_owned())
+            }
         }
     }
 }

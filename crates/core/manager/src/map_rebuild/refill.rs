@@ -209,6 +209,13 @@ impl Refill {
         matches!(self.stage, Stage::Marked(_))
     }
 
+    /// Before the survey is made again, with an embargo against a map that may have replaced our marker.
+    pub fn look_again(&mut self) {
+        assert!(self.awaits_map(), "only a survey is made again");
+        self.stage = Stage::Looking { has_marked: true };
+        self.unsent.push_back(None);
+    }
+
     pub fn fill(&mut self, mut recovered: Recovered) {
         let stage = std::mem::replace(&mut self.stage, Stage::Checking);
         let Stage::Marked(Marked { guards, revision, keys }) = stage else {

@@ -10,21 +10,13 @@ use crate::world::{World, assert_says, create};
 
 const SIZE: u64 = 1 << 30;
 
-/// The last manager has an old etcd of its own, and asks for a rebuild. The others serve meanwhile. The
-/// command comes at each step of the rebuild in turn.
-#[test]
-fn a_rebuild_undoes_no_command_that_succeeds_meanwhile_under_another_etcd() {
+/// `begin` has the last manager begin to write a rebuilt map to an etcd of its own, while the others serve.
+/// They are given a command at each step of that rebuild in turn.
+fn assert_that_no_command_is_undone(begin: impl Fn(&mut World)) {
     let (mut succeeded, mut failed) = (0, 0);
     for delay in 0.. {
         let mut world = World::healthy(3, 3, 1);
-        world.managers[2].fork = Some(world.etcd.clone());
-        world.volume(0, create("db", SIZE, 1));
-        world.run(3);
-        world.managers[2].core.rebuild_map(world.now, APPLY);
-        let state = |world: &World| world.managers[2].core.map_rebuild().state;
-        while state(&world) == State::Surveying {
-            world.tick();
-        }
+        begin(&mut world);
         (0..delay).for_each(|_| world.tick());
         if state(&world) != State::Writing {
             break;
@@ -45,24 +37,42 @@ fn a_rebuild_undoes_no_command_that_succeeds_meanwhile_under_another_etcd() {
     assert!(succeeded > 0 && failed > 0, "{succeeded} succeeded, and {failed} failed");
 }
 
-/// The other map is in use by the time of the second survey, and its versions are above the embargo.
-#[test]
-fn a_rebuild_gives_way_to_one_that_has_ended_in_another_etcd_since_its_first_survey() {
-    let mut world = World::healthy(3, 3, 1);
-    lose_etcd_and_managers(&mut world);
-    world.managers[2].fork = Some(world.etcd.clone());
+fn state(world: &World) -> State {
+    world.managers[2].core.map_rebuild().state
+}
+
+fn survey(world: &mut World) {
     world.run(3);
     world.managers[2].core.rebuild_map(world.now, APPLY);
-    while world.managers[2].core.map_rebuild().state == State::Surveying {
+    while state(world) == State::Surveying {
         world.tick();
     }
-    world.managers[2].cut_from_etcd = true;
-    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
-    world.run(2);
-    world.managers[2].cut_from_etcd = false;
-    world.run(20);
-    assert_eq!(world.managers[2].core.map_rebuild().state, State::Interrupted);
-    world.volume(0, create("db", SIZE, 1));
+}
+
+#[test]
+fn a_rebuild_undoes_no_command_that_succeeds_meanwhile_under_another_etcd() {
+    assert_that_no_command_is_undone(|world| {
+        world.managers[2].fork = Some(world.etcd.clone());
+        world.volume(0, create("db", SIZE, 1));
+        survey(world);
+    });
+}
+
+/// That map's versions are far above the first embargo.
+#[test]
+fn nor_one_under_a_map_that_has_been_rebuilt_since_its_first_survey() {
+    assert_that_no_command_is_undone(|world| {
+        lose_etcd_and_managers(world);
+        world.managers[2].fork = Some(world.etcd.clone());
+        survey(world);
+        world.managers[2].cut_from_etcd = true;
+        assert_eq!(rebuild(world, 0, APPLY).state, State::Done);
+        world.run(2);
+        world.managers[2].cut_from_etcd = false;
+        while world.managers[2].fork.as_ref().unwrap().entries.is_empty() {
+            world.tick();
+        }
+    });
 }
 
 fn delete(volume: &VolumeInfo) -> Request {

@@ -868,9 +868,12 @@ fn a_rebuilt_map_does_not_cover_the_changes_made_after_another_rebuild() {
         let writes = vec![Change { key: "other".into(), value: Some(value.to_le_bytes().into()) }];
         world.etcd.transact(&[Swap { guards: Vec::new(), writes }]);
     }
+    let known = Vec::from_iter(world.servers.iter().map(|it| it.bays[0].map_versions));
     while !world.etcd.entries.contains_key("holdfast/horizon") {
         step(&mut world, 0, APPLY);
     }
+    // The power fails before they have saved its embargo.
+    world.servers.iter_mut().zip(known).for_each(|(it, known)| it.bays[0].map_versions = known);
     let first = std::mem::take(&mut world.etcd);
     restart_managers(&mut world);
     assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);

@@ -45,9 +45,8 @@ unsettled again after a cut, which takes no block back further than its caller a
 
 **What is left.**
 
-- A drive that is short of room keeps nothing, since a stalled group must not keep the others from deleting. Nor does a new copy for the writes that are in flight as it becomes whole.
-- The repair of an unsettled block is final, so it gives up the block beneath.
-- A standby keeps nothing. That matters only to a successor that must join a replaced witness's delta with the next one's.
+- A drive that is short of room keeps nothing, since a stalled group must not keep the others from deleting.
+- Nor did a standby, a new copy that was just becoming whole, or a repair. Those have [since been fixed](bug-block-beneath-a-witnesss-write.md).
 
 **The review** looked for a stale block that a taking back could uncover: beneath a merge's prune, a link, a sync's own blocks, and in a replay after the store has settled unasked. It found none. Its plot cut writes off up to three times, interrupted
 the returning copies, and then destroyed or rotted the counted ones. None of 646 seeds failed, and 175 took a write back or gave one up. The plot had no snapshots and no full drives. The auditor now forgives a little more, but only for a drive other than the primary that was sent that very block during the read.

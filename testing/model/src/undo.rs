@@ -5,6 +5,7 @@
 //!
 //! There is one copy and one block. The copy gets writes as operations, of which it may miss some, or
 //! by a sync. Then a history goes on without its last writes, and it must tell what the block is there.
+//! It may also become a witness, which answers only for the writes after its delta's base.
 
 use stateright::{Model, Property};
 
@@ -21,6 +22,10 @@ pub enum Rule {
     OnlyIfComplete,
     /// A block that came by a sync is taken back only for as far as the copy was whole before.
     SyncsNoteTheirGap,
+    /// The writes that lie over a witness's gap are final once it claims to have filled that gap.
+    GapsAreFilledForGood,
+    /// And it claims that only when they are settled.
+    FillingWaitsUntilSettled,
 }
 
 #[derive(Clone, Debug)]
@@ -35,6 +40,14 @@ pub enum Step {
     Miss,
     Pull,
     Seal,
+    /// With a delta from the last write, which is settled.
+    Witness,
+    /// Its pulls for the gap are done. They pass over a block that a write has touched.
+    Fetch,
+    /// While the group peers it cannot wait, and gives up the blocks beneath.
+    FillGap {
+        is_peering: bool,
+    },
     Settle(usize),
 }
 
@@ -46,10 +59,15 @@ pub struct State {
     numbered: usize,
     intact: usize,
     settled: usize,
+    /// A witness may lack the writes up to here.
+    base: usize,
+    /// How many writes were numbered when its pulls for those were done.
+    fetched_at: Option<usize>,
     /// The number of the write that made the block, beneath the tail.
     beneath: usize,
     /// Each write's number, and the latest base for which it may be taken back.
     tail: Vec<(usize, usize)>,
+    /// Since it last became a witness.
     has_missed_any: bool,
 }
 
@@ -62,6 +80,24 @@ impl State {
     fn block_as_of(&self, base: usize) -> Option<usize> {
         let stays = |&&(write, limit): &&(usize, usize)| write <= base || base > limit;
         Some(self.tail.iter().rfind(stays).map_or(self.beneath, |it| it.0)).filter(|&it| it <= base)
+    }
+
+    /// What a successor makes of it, whose old copy has the block as of the delta's base.
+    fn block_for_a_successor(&self, reached: usize) -> Option<usize> {
+        let is_its_own = |write| write > self.base || self.base == 0;
+        self.block_as_of(reached)
+            .map(|it| if is_its_own(it) { it } else { self.block_after(self.base) })
+    }
+
+    fn settle(&mut self, through: usize) {
+        self.settled = through;
+        self.finalise(through);
+    }
+
+    fn finalise(&mut self, through: usize) {
+        while self.tail.first().is_some_and(|it| it.0 <= through) {
+            self.beneath = self.tail.remove(0).0;
+        }
     }
 
     fn is_current(&self) -> bool {
@@ -109,13 +145,39 @@ impl Undo {
                 let limit = if self.obeys(Rule::SyncsNoteTheirGap) { state.intact } else { WRITES };
                 state.set_block(keeps.then_some(limit));
             }
-            Step::Seal => state.intact = require(state.is_current()).and(Some(state.numbered))?,
+            Step::Seal => {
+                require(state.is_current() && state.base == 0)?;
+                state.intact = state.numbered;
+            }
+            Step::Witness => {
+                let base = state.numbered;
+                (state.base, state.intact, state.fetched_at) = (base, base, None);
+                state.has_missed_any = false;
+                state.settle(base);
+            }
+            Step::Fetch => {
+                require(state.base > 0 && state.intact == state.numbered)?;
+                if !state.is_current() {
+                    state.set_block(None);
+                }
+                state.fetched_at = state.fetched_at.or(Some(state.numbered));
+            }
+            Step::FillGap { is_peering } => {
+                let at = state.fetched_at.take()?;
+                require(
+                    at <= state.settled
+                        || is_peering
+                        || !self.obeys(Rule::FillingWaitsUntilSettled),
+                )?;
+                state.has_missed_any |= is_peering;
+                if self.obeys(Rule::GapsAreFilledForGood) {
+                    state.finalise(at);
+                }
+                state.base = 0;
+            }
             Step::Settle(through) => {
                 require((state.settled..=state.intact).contains(&through))?;
-                state.settled = through;
-                while state.tail.first().is_some_and(|it| it.0 <= through) {
-                    state.beneath = state.tail.remove(0).0;
-                }
+                state.settle(through);
             }
         }
         Some(())
@@ -132,6 +194,8 @@ impl Model for Undo {
             numbered: 0,
             intact: 0,
             settled: 0,
+            base: 0,
+            fetched_at: None,
             beneath: 0,
             tail: Vec::new(),
             has_missed_any: false,
@@ -140,7 +204,8 @@ impl Model for Undo {
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
-        steps.extend([Step::Apply, Step::Miss, Step::Pull, Step::Seal]);
+        steps.extend([Step::Apply, Step::Miss, Step::Pull, Step::Seal, Step::Witness, Step::Fetch]);
+        steps.extend([false, true].map(|is_peering| Step::FillGap { is_peering }));
         steps.extend((1..=WRITES).map(Step::Settle));
     }
 
@@ -153,9 +218,10 @@ impl Model for Undo {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("no stale block is uncovered", |_, state: &State| {
-                let is_right =
-                    |base| state.block_as_of(base).is_none_or(|it| it == state.block_after(base));
-                (0..=state.intact).all(is_right)
+                let is_right = |base| {
+                    state.block_for_a_successor(base).is_none_or(|it| it == state.block_after(base))
+                };
+                (state.base..=state.intact).all(is_right)
             }),
             Property::always("a copy that has missed nothing loses nothing", |_, state: &State| {
                 let mut bases = state.settled..=state.intact;

@@ -15,12 +15,14 @@ fn holds_wherever_a_history_is_cut_off() {
 #[test]
 fn fails_if_nothing_is_kept() {
     let property = "a copy that has missed nothing loses nothing";
-    assert_eq!(violation_without(Some(Rule::KeepWhatLiesBeneath)), Some(property));
+    for rule in [Rule::KeepWhatLiesBeneath, Rule::FillingWaitsUntilSettled] {
+        assert_eq!(violation_without(Some(rule)), Some(property), "{rule:?}");
+    }
 }
 
 #[test]
 fn fails_if_a_copy_with_a_gap_believes_what_it_has_kept() {
-    for rule in [Rule::OnlyIfComplete, Rule::SyncsNoteTheirGap] {
+    for rule in [Rule::OnlyIfComplete, Rule::SyncsNoteTheirGap, Rule::GapsAreFilledForGood] {
         assert_eq!(violation_without(Some(rule)), Some("no stale block is uncovered"), "{rule:?}");
     }
 }

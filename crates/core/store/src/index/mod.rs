@@ -163,8 +163,24 @@ impl Index {
         others: &Layers,
         blocks: BlockSet,
     ) -> Lookup {
+        self.look_up_as_of(group, object, others, blocks, Version::MAX)
+    }
+
+    /// The same, as they would be if they were taken back to `version`.
+    pub fn look_up_as_of(
+        &self,
+        group: GroupId,
+        object: ObjectId,
+        others: &Layers,
+        blocks: BlockSet,
+        version: Version,
+    ) -> Lookup {
         let mut lookup = Lookup::new(object, others, blocks, self.tree.root);
-        for change in self.tails.of(group).rev().filter(|it| it.object.place() == object.place()) {
+        let is_here = |it: &&Pending| it.object.place() == object.place();
+        for change in self.tails.of(group).rev().filter(is_here) {
+            if change.can_go_back_to(version) {
+                continue;
+            }
             lookup.take_in(&change.entries);
         }
         for overlay in [&self.active, &self.frozen] {

@@ -52,7 +52,7 @@ impl Pending {
         ObjectKey { volume: self.volume, index: self.object.index, layer: self.object.layer }
     }
 
-    fn can_go_back_to(&self, version: Version) -> bool {
+    pub fn can_go_back_to(&self, version: Version) -> bool {
         version < self.version && self.complete_through.is_none_or(|through| version <= through)
     }
 

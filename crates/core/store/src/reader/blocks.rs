@@ -3,7 +3,7 @@
 //! Invariant: a read takes what it needs of the overlays, and the tree's root, at the call. Later
 //! changes cannot reach it.
 
-use holdfast_block::{Block, Content, LayerId, Layers};
+use holdfast_block::{Block, Content, LayerId, Layers, Version};
 use smallvec::SmallVec;
 
 use super::Era;
@@ -30,13 +30,13 @@ pub struct Loading {
     layers: SmallVec<[LayerId; 4]>,
 }
 
-pub fn start(state: &mut State, read: Read, below: &Layers) {
+pub fn start(state: &mut State, read: Read, below: &Layers, as_of: Version) {
     state.io.stats.reads += 1;
     let era = state.reader.eras.enter();
     let Some(object) = state.index.id(read.group, read.object) else {
         return load(state, read, era, read.blocks.iter().map(|index| (index, None)));
     };
-    let lookup = state.index.look_up(read.group, object, below, read.blocks);
+    let lookup = state.index.look_up_as_of(read.group, object, below, read.blocks, as_of);
     locate(state, Locating { read, era, lookup, awaited: Awaited::default() });
 }
 

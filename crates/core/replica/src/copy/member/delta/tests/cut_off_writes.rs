@@ -1,0 +1,198 @@
+//! A witness goes dark with a write that the group then goes on without, and the counted copies are destroyed.
+
+use holdfast_store::Change;
+
+use super::*;
+
+const LATER: Epoch = Epoch { config: 9, round: 1 };
+
+fn zeroed(version: Version) -> Block {
+    Block { version, content: Content::Zero }
+}
+
+impl Rig {
+    /// An old copy that has taken this witness's delta as far as `reached`, where the next one's begins.
+    fn joined_to_an_old_copy(mut self, reached: Version) -> Self {
+        self.member = Member::load(&self.it.cx());
+        self.promise(Epoch { config: self.it.route.record.config, round: 99 });
+        let link = Supplier { incarnation: self.token, is_link: true, ..standby_at(reached) };
+        let mut rig = Self::copy();
+        rig.recount(&[B, A], &[W]);
+        rig.earlier_witness = Some(self.into());
+        let follow = Follow { roll_forward: vec![link], background: false, ..in_the_background() };
+        rig.follow(Epoch { round: 2, ..EPOCH }, follow);
+        assert!(rig.ack.ready);
+        rig
+    }
+
+    /// A lone survivor's witness, which holds the writes up to `BASE` and lacks that of block 1, which
+    /// came next. It has its delta, and nothing more of its catch-up is answered.
+    fn with_a_gap() -> Self {
+        let mut rig = Self::copy();
+        rig.recount(&[B], &[A]);
+        rig.source = [(0, BASE), (1, BEFORE.at(6))].into();
+        rig.oldest_listing = Some(BEFORE.at(7));
+        rig.follow(EPOCH, Follow { base: Some(BEFORE.at(7)), ..in_the_background() });
+        rig
+    }
+
+    fn can_take_back(&mut self, block: u8, after: Version) -> bool {
+        self.it.local.store.take_back(GroupId(0), OBJECT, block, after)
+    }
+}
+
+/// Only the witness has the block beneath the first of them, and only the old copy that beneath the second.
+#[test]
+fn the_block_beneath_a_witnesss_cut_off_write_outlives_the_counted_copies() {
+    let mut witness = Rig::standby();
+    witness.write(2, BEFORE.at(7));
+    witness.write(2, EPOCH.at(1));
+    witness.write(0, EPOCH.at(1));
+    let mut rig = witness.joined_to_an_old_copy(EPOCH.at(1));
+    assert_eq!([2, 0].map(|it| rig.block(it)), [zeroed(EPOCH.at(1)), zeroed(BASE)]);
+    let witness = rig.earlier_witness.as_mut().unwrap();
+    assert_eq!(witness.block(2), zeroed(EPOCH.at(2)), "a source gives nothing up");
+}
+
+/// What a successor gets for the block beneath, if the witness has been named again after this many epochs.
+fn block_from_a_witness_that_missed(epochs: u32) -> Block {
+    let mut witness = Rig::standby();
+    witness.write(2, BEFORE.at(7));
+    witness.write(2, BEFORE.at(7));
+    let follow = in_the_background();
+    let ends = (0..=epochs).map(|it| Epoch { round: 1 + it, ..EPOCH }.at(1));
+    let lineage = ends.fold(follow.lineage.clone(), Lineage::extended_to);
+    let settled = lineage.last();
+    witness.oldest_listing = Some(settled);
+    witness.follow(Epoch { round: 9, ..EPOCH }, Follow { lineage, settled, ..follow });
+    witness.write(3, settled);
+    witness.settle();
+    witness.joined_to_an_old_copy(EPOCH.at(1)).block(2)
+}
+
+/// Its next delta begins after that write, so nothing else would undo it.
+#[test]
+fn a_witness_that_is_named_again_takes_its_cut_off_write_back() {
+    assert_eq!(block_from_a_witness_that_missed(3), zeroed(EPOCH.at(1)));
+}
+
+/// The lineage no longer says where that write's epoch ended.
+#[test]
+#[should_panic(expected = "a saved block is lost")]
+fn known_bug_a_witness_that_misses_four_epochs_keeps_its_cut_off_write() {
+    assert_eq!(block_from_a_witness_that_missed(4), zeroed(EPOCH.at(1)), "a saved block is lost");
+}
+
+/// An attempt at peering gave it the authority's last write. It may have missed the one before.
+#[test]
+fn a_write_that_came_with_a_delta_is_taken_back_as_far_as_the_last_delta_reached() {
+    for (reached, is_lost) in [(EPOCH.at(1), false), (EPOCH.at(2), true)] {
+        let mut witness = Rig::standby();
+        witness.write(2, BEFORE.at(7));
+        witness.source.insert(2, EPOCH.at(3));
+        let follow = in_the_background();
+        let lineage = follow.lineage.clone().extended_to(EPOCH.at(3));
+        witness.follow(Epoch { round: 2, ..EPOCH }, Follow { lineage, ..follow });
+        assert_eq!(witness.block(2), zeroed(EPOCH.at(3)));
+        let block = witness.joined_to_an_old_copy(reached).block(2);
+        assert_eq!((block.version, block.content == Content::Lost), (reached, is_lost));
+    }
+}
+
+/// The pull has passed over block 1, so the saved write beneath is only on the earlier witness.
+#[test]
+fn a_delta_is_widened_only_once_the_writes_over_its_gap_are_settled() {
+    let mut witness = Rig::replacing();
+    witness.write(1, BEFORE.at(7));
+    witness.answer_everything();
+    witness.write(1, BEFORE.at(7));
+    assert_eq!(witness.base(), Some(BEFORE.at(7)));
+    witness.write(3, EPOCH.at(1));
+    assert_eq!(witness.base(), Some(BASE));
+    assert_eq!(witness.joined_to_an_old_copy(EPOCH.at(1)).block(1), zeroed(EPOCH.at(1)));
+}
+
+#[test]
+fn a_witness_is_whole_only_once_the_writes_over_its_gap_are_settled() {
+    let mut rig = Rig::with_a_gap();
+    rig.write(1, BEFORE.at(7));
+    rig.answer_everything();
+    rig.write(0, BEFORE.at(7));
+    assert!(!rig.ack.ready && !rig.info().is_whole);
+    rig.write(2, EPOCH.at(1));
+    assert!(rig.ack.ready && !rig.can_take_back(1, BEFORE.at(7)));
+    assert!(rig.can_take_back(0, EPOCH.at(1)), "it was whole beneath this write");
+}
+
+/// While the group peers, nothing can be settled. The write agrees with the source, so no pull replaces it.
+#[test]
+fn a_write_over_a_gap_is_final_once_the_drive_claims_to_have_filled_it() {
+    let lineage = in_the_background().lineage.extended_to(EPOCH.at(1));
+    let follow = Follow { lineage, ..in_the_background() };
+    let as_a_copy = Follow { background: false, ..follow.clone() };
+    let from_an_earlier_base = Follow { base: Some(BASE), ..follow };
+    for follow in [as_a_copy, from_an_earlier_base] {
+        let mut rig = Rig::with_a_gap();
+        rig.write(1, BEFORE.at(7));
+        rig.source.insert(1, EPOCH.at(1));
+        rig.oldest_listing = None;
+        rig.follow(Epoch { round: 2, ..EPOCH }, follow);
+        assert!(rig.ack.ready && !rig.can_take_back(1, BEFORE.at(7)));
+    }
+}
+
+/// An earlier witness has what it lacks. If the lineage has forgotten where this drive's epoch ended,
+/// the write stays on top until it is too late for that.
+#[test]
+fn a_successor_uncovers_nothing_stale_beneath_a_write_over_its_gap() {
+    for (later_epochs, left) in [(1, Content::Zero), (4, Content::Lost)] {
+        let (mut witness, mut rig) = (Rig::named(), Rig::with_a_gap());
+        witness.source = [(1, BEFORE.at(6))].into();
+        witness.follow(EPOCH, in_the_background());
+        witness.promise(Epoch { round: 2, ..EPOCH });
+        rig.write(1, BEFORE.at(7));
+        let link =
+            Supplier { incarnation: witness.token, is_link: true, ..standby_at(BEFORE.at(7)) };
+        let latest = Supplier { drive: C, newer_than: BEFORE.at(7), ..standby_at(LATER.at(0)) };
+        let end = |round| Epoch { config: 3, round }.at(1);
+        let lineage =
+            (0..later_epochs).map(end).fold(in_the_background().lineage, Lineage::extended_to);
+        (rig.earlier_witness, rig.oldest_listing) = (Some(witness.into()), None);
+        rig.recount(&[B, A], &[W]);
+        let follow = Follow { lineage, background: false, ..in_the_background() };
+        rig.follow(
+            Epoch { config: 3, round: 9 },
+            Follow { roll_forward: vec![link, latest], ..follow },
+        );
+        assert_eq!(rig.block(1).content, left);
+    }
+}
+
+/// A repair would find that write on another old copy, after a guest has read the block beneath.
+#[test]
+fn a_successor_keeps_no_marker_of_a_cut_off_write() {
+    let mut rig = Rig::copy();
+    let blocks = vec![(1, Block { version: BEFORE.at(6), content: Content::Lost })];
+    rig.it.cx().submit(Change::Restore { object: OBJECT, blocks }, None).unwrap();
+    rig.succeed(BASE);
+    assert_eq!(rig.block(1), Block { version: BASE, content: Content::Lost });
+}
+
+/// Another copy had the write in its cache, and lost it when the power went.
+#[test]
+fn the_block_beneath_a_cut_off_write_outlives_the_repair_of_that_write() {
+    let mut rig = Rig::copy();
+    rig.append(Operation::Set { object: OBJECT, blocks: vec![(0, Content::Lost)] }, BASE);
+    rig.source.insert(0, BEFORE.at(6));
+    rig.it.pass(rig.it.shared.timing.silence);
+    rig.member.advance(&mut rig.it.cx());
+    for (_, body) in rig.it.sent() {
+        let Body::Pull { id, query, .. } = body else { continue };
+        let answer = Some(rig.answer(query));
+        rig.member.handle_pulled(&mut rig.it.cx(), id, answer, Version::ZERO);
+    }
+    assert_eq!(rig.block(0), zeroed(BEFORE.at(6)));
+    rig.source.clear();
+    rig.succeed(BASE);
+    assert_eq!(rig.block(0), zeroed(BASE));
+}

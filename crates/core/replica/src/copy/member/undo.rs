@@ -1,0 +1,71 @@
+//! What lies beneath the unsettled writes of a witness.
+//!
+//! A witness has a gap if it may lack writes from before its delta's base. What it keeps beneath a
+//! write is then right only if it is newer than that base, and a sync that fills the gap passes over
+//! the block, because the write on top is the right one.
+//!
+//! Invariant: whatever a drive claims to hold, it also holds beneath its unsettled writes. So those that
+//! lie over a gap are made final before the drive claims to have filled it.
+
+use holdfast_block::{Epoch, Version};
+use holdfast_store::{Refusal, Unsettled};
+use holdfast_wire::peer::{Delta, Follow};
+
+use super::history::History;
+use crate::context::{Context, Rare};
+use crate::copy::metadata;
+
+pub fn has_gap(cx: &Context, history: &History) -> bool {
+    history.delta.is_some_and(|it| !it.is_whole && whole_through(cx, history) < it.base)
+}
+
+fn whole_through(cx: &Context, history: &History) -> Version {
+    history.hard_state.proves_through(&cx.route.record, cx.local.store.head(cx.group()))
+}
+
+/// The drive holds every write from the delta's base up to this one.
+pub fn reach(cx: &Context, delta: Delta) -> Version {
+    let head = cx.local.store.head(cx.group());
+    if delta.epoch.config < cx.route.record.history_from {
+        Version::ZERO
+    } else if head.epoch <= delta.epoch {
+        delta.intact_through.unwrap_or(head).min(head).max(delta.settled)
+    } else {
+        delta.settled
+    }
+}
+
+/// Takes back the writes of a witness that the new history has gone on without. Its next delta may
+/// begin after them, and they would then be settled along with the writes that follow.
+///
+/// This must follow [`History::begin_sync`], after which the drive no longer claims to hold them.
+pub fn begin_sync(
+    cx: &mut Context,
+    epoch: Epoch,
+    follow: &Follow,
+    history: &History,
+) -> Result<(), Refusal> {
+    let is_current = |it: &Delta| it.epoch.config >= cx.route.record.history_from;
+    if let Some(delta) = history.delta.filter(|it| is_current(it) && it.intact_through.is_some()) {
+        let (group, after) = (cx.group(), reach(cx, delta).max(whole_through(cx, history)));
+        if cx.local.store.take_back_all(group, after) {
+            cx.count(Rare::TailGivenUp);
+        }
+    }
+    // A successor believes what it uncovers as soon as it has taken the earlier deltas.
+    if !follow.roll_forward.is_empty() {
+        fill_gap(cx, history, epoch.at(0))?;
+    }
+    Ok(())
+}
+
+/// Must come before any claim to hold more of the past. The drive has had all of that beneath each of
+/// its writes since `through`.
+pub fn fill_gap(cx: &mut Context, history: &History, through: Version) -> Result<(), Refusal> {
+    if has_gap(cx, history) {
+        // Unlike `Store::settle`, this is journaled even if the store has settled those writes unasked.
+        let terms = Unsettled { settled: through, complete_through: None };
+        cx.submit_unsettled(metadata::nothing(), None, terms)?;
+    }
+    Ok(())
+}

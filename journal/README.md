@@ -150,6 +150,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A format changed, and its version did not](bug-format-changes-under-its-version.md)
 - [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
 - [A founding that failed made every rebuild doubtful](bug-founding-leaves-a-hole.md)
+- [A drive that appeared after its server had started was never opened](bug-late-drive-is-never-opened.md)
+- [A full drive kept nothing beneath its unsaved writes](bug-full-drive-keeps-nothing.md)
 - [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
@@ -186,6 +188,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
 - [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
+- [A manager that had missed a revocation obeyed that credential](bug-manager-misses-a-revocation.md)
+- [A process with the wrong checksum key was let in](bug-wrong-key.md)
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
@@ -193,6 +197,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Status often named no full drive while guests were refused](bug-full-drive-is-reported-by-chance.md)
 - [New servers can stay empty in a cluster that is called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
+- [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)

@@ -33,7 +33,6 @@ primary answered with an error. No primary can exclude that. So the simulator no
 | Believes what lies beneath on a copy with a gap | `stale-block-is-kept-beneath`, `gap-beneath-a-sync-is-ignored` |
 | Leaves a tail out of a checkpoint, or removes its volume's row | `checkpoint-forgets-tails`, `tail-loses-its-volume` |
 | Lets a tail hide a later, final change | `tail-hides-a-restore` |
-| Keeps tails on a full drive | `tail-keeps-the-last-room` |
 
 **The cost.** A write's journal record is about ten bytes longer, and a checkpoint under load writes a page or two more. Overwritten blocks are freed a moment later. Each read looks through its
 group's writes in flight. None of this has been timed. The drive's format changed.
@@ -45,7 +44,7 @@ unsettled again after a cut, which takes no block back further than its caller a
 
 **What is left.**
 
-- A drive that is short of room keeps nothing, since a stalled group must not keep the others from deleting.
+- A drive that was short of room kept nothing, which has [since been fixed](bug-full-drive-keeps-nothing.md).
 - Nor did a standby, a new copy that was just becoming whole, or a repair. Those have [since been fixed](bug-block-beneath-a-witnesss-write.md).
 
 **The review** looked for a stale block that a taking back could uncover: beneath a merge's prune, a link, a sync's own blocks, and in a replay after the store has settled unasked. It found none. Its plot cut writes off up to three times, interrupted

@@ -250,6 +250,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
 - [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
 - [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
+- [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)

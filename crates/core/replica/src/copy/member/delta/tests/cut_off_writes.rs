@@ -1,6 +1,7 @@
 //! A witness goes dark with a write that the group then goes on without, and the counted copies are destroyed.
 
 use holdfast_store::Change;
+use holdfast_wire::peer::{Gap, Holder};
 
 use super::*;
 
@@ -12,17 +13,21 @@ fn zeroed(version: Version) -> Block {
 
 impl Rig {
     /// An old copy that has taken this witness's delta as far as `reached`, where the next one's begins.
-    fn joined_to_an_old_copy(mut self, reached: Version) -> Self {
-        self.member = Member::load(&self.it.cx());
-        self.promise(Epoch { config: self.it.route.record.config, round: 99 });
-        let link = Supplier { incarnation: self.token, is_link: true, ..standby_at(reached) };
+    fn joined_to_an_old_copy(self, reached: Version) -> Self {
         let mut rig = Self::copy();
-        rig.recount(&[B, A], &[W]);
-        rig.earlier_witness = Some(self.into());
-        let follow = Follow { roll_forward: vec![link], background: false, ..in_the_background() };
-        rig.follow(Epoch { round: 2, ..EPOCH }, follow);
-        assert!(rig.ack.ready);
+        rig.take_earlier_delta(self, reached);
         rig
+    }
+
+    fn take_earlier_delta(&mut self, mut witness: Self, reached: Version) {
+        witness.member = Member::load(&witness.it.cx());
+        witness.promise(Epoch { config: witness.it.route.record.config, round: 99 });
+        let link = Supplier { incarnation: witness.token, is_link: true, ..standby_at(reached) };
+        self.recount(&[B, A], &[W]);
+        self.earlier_witness = Some(witness.into());
+        let follow = Follow { roll_forward: vec![link], background: false, ..in_the_background() };
+        self.follow(Epoch { round: 2, ..EPOCH }, follow);
+        assert!(self.ack.ready, "the successor waits for ever");
     }
 
     /// A lone survivor's witness, which holds the writes up to `BASE` and lacks that of block 1, which
@@ -195,4 +200,17 @@ fn the_block_beneath_a_cut_off_write_outlives_the_repair_of_that_write() {
     rig.source.clear();
     rig.succeed(BASE);
     assert_eq!(rig.block(0), zeroed(BASE));
+}
+
+/// The old copy has a write to that volume from after the base, and a drive answers no question about
+/// the blocks of a volume that it has deleted.
+#[test]
+fn a_successor_learns_from_an_earlier_witness_that_a_volume_is_deleted() {
+    let (mut witness, mut rig) = (Rig::standby(), Rig::copy());
+    let holder = Holder::Nobody(Gap::of(OBJECT.volume));
+    let fence = Fence { holder, ..Fence::default() };
+    witness.append(Operation::Fence { volume: OBJECT.volume, fence }, BEFORE.at(7));
+    rig.write(0, BASE);
+    rig.take_earlier_delta(witness, EPOCH.at(1));
+    assert!(saved_fences::is_deleted(&rig.it.cx(), OBJECT.volume));
 }

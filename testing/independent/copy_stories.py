@@ -11,7 +11,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import snapshots
-from cluster import PATIENCE, wait_until
+from cluster import GONE, PATIENCE, wait_until
 from faults import (
     any_server,
     by_hand,
@@ -716,6 +716,11 @@ def witness_named_again(w):
                 save((turn * BLOCK, BLOCK))
             time.sleep(w.random.choice([0, 0.5, 2]) * (turn + 1 < turns))
         destroy(w, *dead)
+    read_from_old_copy_and_witnesses(w, objects)
+
+
+def read_from_old_copy_and_witnesses(w, objects):
+    cluster = w.cluster
     cluster.start()
     reading = w.send("cold", [request("read", offset, MIB) for offset in objects])
 
@@ -726,6 +731,52 @@ def witness_named_again(w):
         return not reading.is_alive()
 
     wait_until(is_read, "a group whose old copy and witnesses have every write")
+
+
+@story_alone(light_load=True, racks=5, servers=1, set=["manager.urgent-grace=10m"], ends_stalled=True)
+def earlier_witness(w):
+    """A witness goes dark with writes that are cut off, or after a delete. Both counted copies die as the next takes over."""
+    cluster, servers = w.cluster, w.cluster.named("server")
+    cluster.must("balancer", "pause")
+    w.stop_guest("steady")
+    guest = w.new_guest("cold", Shape(384 * MIB), queues=0)
+    objects = range(0, guest.shape.size, len(cluster.json("volume", "show", "cold")["groups"]) * MIB)
+
+    def save(*places):
+        w.complete("cold", writes := [request("write", offset, length, fua=True) for offset, length in places])
+        return writes[0]
+
+    def cut_off(volume, writes, server):
+        with frozen(w, *cluster.named("manager")), slowed(w, [it for it in servers if it != server], 5_000_000):
+            time.sleep(0.1)
+            w.send(volume, writes)
+            time.sleep(0.9)
+            w.cut("gateway1", *servers)
+
+    out, *dead = shuffled(w, list(holders(w, save(*[(offset, BLOCK) for offset in objects]))))
+    if has_delete := w.chance():
+        w.new_guest("doomed", Shape(96 * MIB), queues=0)
+        cut_off("doomed", spread("write", 96 * MIB), out)
+        start_all_but(w, out)
+        w.stop_guest("doomed")
+        cluster.insist("volume", "delete", "doomed", "--force", done=GONE)
+        wait_until(guest.is_up, "the guest to boot")
+    else:
+        w.cut(out)
+    time.sleep(3)
+    first = [server for server in holders(w, save(*[(offset, MIB) for offset in objects])) if server not in dead]
+    require(len(first) == 1, f"the group's witnesses are {first}")
+    time.sleep(3)
+    if not has_delete:
+        cut_off("cold", [request("write", offset, BLOCK) for offset in objects], *first)
+    with slowed(w, [server for server in servers if server not in (out, *dead, *first)], 300_000):
+        w.cut(*first) if has_delete else start_all_but(w, out, *first)
+        time.sleep(3)
+        start_all_but(w, out)  # Another group may need that server.
+        wait_until(guest.is_up, "the guest to boot")
+        save((BLOCK, BLOCK))
+        destroy(w, *dead)
+    read_from_old_copy_and_witnesses(w, objects)
 
 
 @story_alone(light_load=True, servers=1, ends_stalled=True)

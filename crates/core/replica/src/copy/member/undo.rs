@@ -7,9 +7,9 @@
 //! Invariant: whatever a drive claims to hold, it also holds beneath its unsettled writes. So those that
 //! lie over a gap are made final before the drive claims to have filled it.
 
-use holdfast_block::{Epoch, Version};
+use holdfast_block::Version;
 use holdfast_store::{Refusal, Unsettled};
-use holdfast_wire::peer::{Delta, Follow};
+use holdfast_wire::peer::Delta;
 
 use super::history::History;
 use crate::context::{Context, Rare};
@@ -39,12 +39,7 @@ pub fn reach(cx: &Context, delta: Delta) -> Version {
 /// begin after them, and they would then be settled along with the writes that follow.
 ///
 /// This must follow [`History::begin_sync`], after which the drive no longer claims to hold them.
-pub fn begin_sync(
-    cx: &mut Context,
-    epoch: Epoch,
-    follow: &Follow,
-    history: &History,
-) -> Result<(), Refusal> {
+pub fn take_back_cut_off_writes(cx: &mut Context, history: &History) {
     let is_current = |it: &Delta| it.epoch.config >= cx.route.record.history_from;
     if let Some(delta) = history.delta.filter(|it| is_current(it) && it.intact_through.is_some()) {
         let (group, after) = (cx.group(), reach(cx, delta).max(whole_through(cx, history)));
@@ -52,11 +47,6 @@ pub fn begin_sync(
             cx.count(Rare::TailGivenUp);
         }
     }
-    // A successor believes what it uncovers as soon as it has taken the earlier deltas.
-    if !follow.roll_forward.is_empty() {
-        fill_gap(cx, history, epoch.at(0))?;
-    }
-    Ok(())
 }
 
 /// Must come before any claim to hold more of the past. The drive has had all of that beneath each of

@@ -52,6 +52,7 @@ def arguments():
     parser.add_argument("--servers", type=int, default=2, help="in each rack")
     parser.add_argument("--drives", type=int, default=1, help="in each server")
     parser.add_argument("--drive-size", default="256M")
+    parser.add_argument("--drive-kind", choices=["sim", "file"], default="sim", help="a file takes no faults")
     parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
     parser.add_argument(
         "--rebuild-grace", default="10m", help="a few seconds mixes rebuilds into every story"
@@ -164,11 +165,12 @@ def main():
     shape += ["--drives-per-server", options.drives, "--gateways", 3]
     network = Network(options.racks) if options.partitions else None
     shape += network.options() if network else []
-    drives = ["--drive-size", options.drive_size, "--sim-latency", options.flush_time]
+    drives = ["--drive-size", options.drive_size, *["--sim-latency", options.flush_time] * (options.drive_kind == "sim")]
     settings = ["server.poll=0s", "gateway.poll=0s", "manager.urgent-grace=2s"]
     settings += ["gateway.lanes=2", f"manager.rebuild-grace={options.rebuild_grace}", *options.set]
     methods = ["fua", "barrier"] if options.sync_method == "mixed" else [options.sync_method]
-    cluster = Cluster(folder, [*shape, *drives, *[f"--set={setting}" for setting in settings]], methods)
+    settings = [f"--set={setting}" for setting in settings]
+    cluster = Cluster(folder, [*shape, *drives, *settings], methods, options.drive_kind)
     world = World(cluster, network, options.seed, options.pause, options.unaligned)
     try:
         run(world, options)

@@ -44,8 +44,9 @@ def tls_context(*credential):
 
 
 class Cluster:
-    def __init__(self, folder, options, sync_methods):
+    def __init__(self, folder, options, sync_methods, drive_kind):
         self.folder = Path(folder) / "cluster"
+        self.has_real_drives = drive_kind != "sim"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
         self.sync_methods, self._editing, self.wants_health = sync_methods, threading.Lock(), False
         self.environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
@@ -54,7 +55,7 @@ class Cluster:
         wrapper = Path(folder) / "gateway.sh"
         wrapper.write_text(GATEWAY_WRAPPER % self.nbd_address)
         options = [*options, f"--set=server.sync-method={sync_methods[0]}", f"--role-exec=gateway=sh {wrapper}"]
-        self.must("local", "up", "--dir", self.folder, "--drive-kind", "sim", "--detach", *options)
+        self.must("local", "up", "--dir", self.folder, "--drive-kind", drive_kind, "--detach", *options)
         self.read_layout()
 
     def read_layout(self):
@@ -150,6 +151,13 @@ class Cluster:
     def kill(self, *names):
         self.signal(signal.SIGKILL, *names)
         wait_until(lambda: not any(map(self.pids().get, names)), f"{names} to die")
+
+    def power_cut(self, what, seed):
+        """Nothing can take a real drive's cache away, so there the processes are only killed."""
+        if not self.has_real_drives:
+            return self.must("local", "power-cut", *what, "--seed", seed)
+        in_rack = [name for name, process in self.layout.items() if process["rack"] == what[-1]]
+        self.kill(*{"--all": self.layout, "--servers": self.named("server"), "--rack": in_rack}.get(what[0], what))
 
     def start(self, *names):
         """Its status is ignored, because it also reports whether the cluster then serves."""

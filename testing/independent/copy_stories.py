@@ -21,6 +21,7 @@ from faults import (
     cut_rack_by_rack,
     damage,
     destroy,
+    destroy_two_racks,
     erase_etcd,
     extra_volume,
     fill,
@@ -342,6 +343,26 @@ def one_rack_left(w):
             replace_with_blank_drives(w, server)
     w.cluster.start()
     obey_until_served(w, "trust-survivor", or_confirm=True)
+
+
+@story_alone(light_load=True, set=["manager.balance-after=1s"])
+def racks_die_in_a_move(w):
+    """Servers are drained and added under load. No move may leave a group without three racks, so two can be destroyed."""
+    cluster = w.cluster
+    with extra_volume(w, "cold", 64 * MIB, queues=1, slowness=3) as guest:
+        fill(w, guest)
+        for rack in shuffled(w, [*cluster.racks, "rack9"])[: w.random.randint(0, 2)]:
+            cluster.must("local", "add", "--rack", rack)
+        cluster.read_layout()
+        with slowed(w, cluster.named("server"), w.random.choice([5_000, 20_000])):
+            drained = [any_server(w, rack) for rack in shuffled(w, cluster.racks[:3])[: w.random.randint(1, 3)]]
+            for server in drained:
+                cluster.insist("drain", "--server", server)
+            require(comes_true(lambda: cluster.status()["groups"]["moving"], 20), "nothing moves")
+            w.dwell(8)
+            destroy_two_racks(w)
+        for server in drained:
+            cluster.run("drain", "--server", server, "--cancel")
 
 
 @story

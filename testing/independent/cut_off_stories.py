@@ -10,6 +10,7 @@ from faults import (
     any_server,
     comes_true,
     destroy,
+    destroy_two_racks,
     frozen,
     lose_and_rebuild_map,
     obey_until_served,
@@ -130,6 +131,9 @@ def medley(w, may_fill=False):
         overfill(w)
         if w.chance():
             tenant.act()
+        make_room()
+
+    def make_room():
         cluster.insist("volume", "delete", "filler", "--force", done=GONE)
         wait_until(lambda: not cluster.status()["purging_volumes"] or fullest(w) < 0.8, "the filler's room")
 
@@ -137,7 +141,12 @@ def medley(w, may_fill=False):
         tenant.act(tenant.change_second, tenant.change_second)
     if w.chance(0.3):
         drain()
+    if is_full := may_fill and w.chance():
+        overfill(w)
+        tenant.complete(tenant.guests["t"], [request("trim", 16 * MIB, w.random.choice([BLOCK, MIB]))], [request("flush")])
     cut_off(w, tenant, [dark], dark)
+    if is_full:
+        make_room()
     faults = [drain, cut_servers, kill_gateway, return_briefly, *[fill_drives] * 3 * may_fill]
     for _ in range(w.random.randint(1, 8)):
         tenant.act(tenant.change_second, tenant.change_second, *faults)
@@ -170,7 +179,7 @@ def cut_off_medley(w):
 
 @story_alone(light_load=True, drive_size="128M")
 def cut_off_medley_on_full_drives(w):
-    """The same, but the drives also fill up while that copy is dark."""
+    """The same, but the drives also fill up, before or while that copy is dark."""
     with w.during(w.record.full_drives):
         medley(w, may_fill=True)
 
@@ -195,7 +204,5 @@ def cut_offs_in_turn(w):
     cluster.start()
     cluster.wait_healthy()
     cluster.must("scrub", "--wait")  # It compares the copies.
-    destroy(w, *[server for rack in shuffled(w, cluster.racks)[:2] for server in cluster.named("server", rack)])
-    cluster.start()
-    obey_until_served(w, "trust-survivor", or_confirm=True)
+    destroy_two_racks(w)
     w.do("every volume and snapshot to be read", tenant.read_everything)

@@ -8,22 +8,24 @@ from contextlib import ExitStack, suppress
 from signal import SIGCONT, SIGHUP, SIGSTOP, SIGTERM
 
 import snapshots
-from cluster import wait_until
+from cluster import GONE, wait_until
 from faults import (
     any_server,
     extra_volume,
     faulty,
     fill,
     frozen,
+    restart_gateway,
     retain_dir,
     saving_nothing,
     shuffled,
+    slowed,
     story,
     story_alone,
 )
 from guest import Machine
 from ownership_stories import arrive, boot, boot_after, finish, new_machine, run
-from record import BLOCK
+from record import BLOCK, ZEROS
 from workload import DENSE, MIB, Shape, request, spread
 
 
@@ -371,3 +373,39 @@ def flush_after_a_freeze_by_any_way(w):
     visitor.end()
     for machine in machines:
         finish(w, machine)
+
+
+@story_alone(light_load=True)
+def snapshots_of_large_trims(w):
+    """One request after another trims or zeroes a whole gibibyte. A snapshot has all of each or none of it.
+
+    The judge cannot tell which trim made a zero, so this story judges for itself.
+    """
+    cluster, size = w.cluster, 1024 * MIB
+    places = range(0, size, 16 * MIB)
+    w.new_volume("v", size, w.host)
+
+    def send(machine, batch):
+        with machine.queue() as queue:
+            queue.submit(batch)
+        return batch
+
+    with Machine(w, w.host, "v") as guest, slowed(w, cluster.named("server"), 10_000):
+        for n in range(12):
+            w.do("writes", send, guest, [request("write", offset, BLOCK) for offset in places])
+            snapshot, paused = w.spawn(cluster.run, "snapshot", "create", name := f"v@s{n}"), [any_server(w)] * w.chance()
+            with frozen(w, *paused):
+                w.dwell(0.1)
+                trim = w.spawn(send, guest, [request(w.random.choice(["trim", "zero"]), 0, size)])
+                w.dwell(0.3)
+                if w.chance():
+                    restart_gateway(w)
+            w.wait_for(trim, "a large trim")
+            w.wait_for(snapshot, "a snapshot")
+            with snapshots.export(w, name, DENSE) as reader:
+                w.do("reads", send, reader, reads := [request("read", offset, BLOCK) for offset in places])
+            zeros = sum(read.values == [ZEROS] for read in reads)
+            w.reached["snapshots with the trim" if zeros else "snapshots without it"] += 1
+            if 0 < zeros < len(reads):
+                w.complain("snapshots", f"{name} has a trim in {zeros} places of {len(reads)}")
+    cluster.insist("volume", "delete", "v", "--with-snapshots", "--force", done=GONE)

@@ -1,5 +1,6 @@
 """Stories in which somebody who works on the machines moves or mistypes something."""
 
+import json
 import os
 import re
 import time
@@ -7,10 +8,10 @@ import time
 from faults import (
     by_hand,
     destroy,
+    destroy_two_racks,
     extra_volume,
     fill,
     holders,
-    obey_until_served,
     shuffled,
     story_alone,
 )
@@ -40,14 +41,34 @@ def drives_change_racks(w):
         for write in fill(w, guest, 12 * MIB):
             if len(racks := {cluster.layout[server]["rack"] for server in holders(w, write)}) < least:
                 w.complain("5", f"write {write.id} was saved only in {racks}")
-        lit, *dark = shuffled(w, cluster.racks)
+        dark = shuffled(w, cluster.racks)[1:]
         w.cut(*[server for rack in dark for server in cluster.named("server", rack)])
         w.outage(3)
         cluster.start()
         cluster.wait_healthy()
-        destroy(w, *[server for rack in dark[:2] for server in cluster.named("server", rack)])
-        cluster.start()
-        obey_until_served(w, "trust-survivor", or_confirm=True)
+        destroy_two_racks(w)
+
+
+@story_alone(light_load=True)
+def servers_change_places(w):
+    """After a cut, servers have each other's addresses, and some are in each other's racks."""
+    cluster, file = w.cluster, w.cluster.folder / "layout.json"
+    with extra_volume(w, "cold", 48 * MIB) as guest:
+        fill(w, guest)
+        for _ in range(2):
+            w.cut("--servers")
+            layout = json.loads(file.read_text())
+            servers = [member for member in layout["members"] if member["role"] == "server"]
+            for key in ["addresses", "rack"][: w.random.randint(1, 2)]:
+                for server, value in zip(servers, shuffled(w, [server[key] for server in servers])):
+                    server[key] = value
+            file.write_text(json.dumps(layout, indent=2))
+            cluster.note(f"the servers are now {servers}")
+            cluster.start()
+            cluster.read_layout()
+            w.expect_service("from servers that have changed places")
+            cluster.wait_healthy()
+        destroy_two_racks(w)
 
 
 def file_with_another_key(w):

@@ -10,6 +10,7 @@ from faults import (
     comes_true,
     extra_volume,
     fill,
+    lose_and_rebuild_map,
     remove_extra_volume,
     require,
     restart_gateway,
@@ -243,3 +244,28 @@ def sparse_flattening(w):
         w.complain("service", f"a flattening failed: {flattening.stderr.read()}")
     remove_extra_volume(w, "image")
     remove_extra_volume(w, "vm")
+
+
+@story_alone(light_load=True)
+def largest_volume(w):
+    """A guest's blocks lie all over 256 TiB. They go through snapshots, merges, a rollback, cuts and the loss of the map."""
+    cluster, shape = w.cluster, Shape(4 * MIB, stride=(1 << 26) - 1)
+    w.new_volume("huge", "256T", w.host)
+    guest = w.guests["huge"] = Guest(w, "huge", shape, ["blank"])
+    for n in range(3):
+        wait_until(guest.is_up, "huge to boot")
+        w.complete("huge", [request("write", offset, BLOCK) for offset in range(n * BLOCK, shape.size, 2 * BLOCK)])
+        snapshots.take(w, guest.machine, f"huge@s{n}")
+        snapshots.read(w, f"huge@s{n}", shape)
+        w.cut("--servers") if n else w.cut_site()
+        lose_and_rebuild_map(w) if n == 1 else cluster.start()
+    w.stop_guest("huge")
+    cluster.insist("snapshot", "rollback", "huge@s1")
+    cluster.insist("volume", "uri", "huge")
+    w.guests["huge"] = Guest(w, "huge", shape, ["snapshot", "huge@s1"])
+    for n in range(3):
+        snapshots.read(w, f"huge@s{n}", shape)
+        cluster.insist("snapshot", "delete", f"huge@s{n}", done=GONE)
+    wait_until(lambda: not says(w, "Waiting for"), "the merges of a huge volume")
+    remove_extra_volume(w, "huge")
+    wait_until(lambda: not cluster.status()["purging_volumes"], "its space")

@@ -1,6 +1,7 @@
 """Stories about credentials, and about clients that send nonsense."""
 
 import http.client
+import itertools
 import json
 import shutil
 import socket
@@ -26,6 +27,8 @@ from nbd_client import Connection
 from ownership_stories import boot_after, finish, new_machine
 from record import BLOCK
 from workload import DENSE, MIB, request, spread
+
+PRIVATE = ["/v1/audit", "/v1/credentials", "/v1/revocations"]  # Not for tokens
 
 
 def call(w, credential, method, path, body=None):
@@ -87,6 +90,50 @@ def revocation(w):
     time.sleep(2)
     if call(w, f"admin-{name}", "GET", "/v1/status"):
         w.complain("trust", f"admin-{name} was revoked, and works again")
+
+
+def may(who, method, path):
+    """The table of roles in docs/operating/security.md."""
+    if method != "GET":
+        return who == "read-only" and path == "/v1/tokens"
+    if who in ("read-only", "token"):
+        return not path.startswith("/v1/map") and (who != "token" or path not in PRIVATE)
+    own = {"hypervisor": ["/v1/volumes"], "manager": ["/v1/testimony", "/v1/revocations"]}
+    return who != "stranger" and path in ["/v1/ready", "/v1/revision", *own.get(who, [])]
+
+
+@story_alone(light_load=True)
+def every_operation(w):
+    """Every weak credential tries every operation of the API, also under odd spellings. Each change is in the audit log."""
+    cluster = w.cluster
+    cluster.must("credential", "issue", "read-only", "x")
+    cluster.must("snapshot", "create", "idle@server1")
+    token = json.loads(cluster.ask("manager1", "POST", "/v1/tokens", {"seconds": 600})[1])["token"]
+    callers = {"read-only": "read-only-x", "hypervisor": "hypervisor-gateway2", "server": "server-server1"}
+    callers |= {"manager": "manager-1", "token": None, "stranger": None}
+    operations = [
+        (method.upper(), path.format(volume="idle", name="server1"))
+        for path, methods in json.loads(cluster.must("openapi"))["paths"].items()
+        for method in methods
+    ]
+    for (method, path), (who, credential) in itertools.product(operations, callers.items()):
+        odd = [f"{path}/", f"/{path}", f"/v1/ready/../..{path}", path.replace("/v1/", "/v1/volumes/..%2F")]
+        odd += [f"{path[:4]}%{ord(path[4]):x}{path[5:]}", f"{path}?/v1/ready", f"https://x{path}"]
+        for spelling in [] if may(who, method, path) else [path, *odd]:
+            status, text = cluster.ask("manager1", method, spelling, None, credential, token if who == "token" else None)
+            w.reached["refusals"] += 1
+            is_hidden = status == 404 and (spelling != path or who == "hypervisor")
+            if status not in (401, 403) and not is_hidden:
+                w.complain("trust", f"{who} got {status} for {method} {spelling}: {text[:200]}")
+    # With no body, and under a name that nothing has, most fail. Even those must be logged.
+    changes = [(method, path.replace("idle", "none").replace("server1", "none")) for method, path in operations]
+    changes = [(method, path) for method, path in changes if method != "GET"]
+    for method, path in changes:
+        cluster.ask("manager1", method, path)
+    logged = {tuple(entry["what"].split()[:2]) for entry in cluster.json("audit") if entry["who"] == "admin-root"}
+    if missing := set(changes) - logged:
+        w.complain("trust", f"the audit log lacks {missing}")
+    cluster.must("snapshot", "delete", "idle@server1")
 
 
 @story_alone(light_load=True)

@@ -123,7 +123,7 @@ class World:
         hosts = [host for host in self.hosts if host.gateway in what or "--all" in what]
         for host in hosts:
             host.lose_power()
-        self.cluster.must("local", "power-cut", *what, "--seed", self.random.randrange(1 << 32))
+        self.cluster.power_cut(what, self.random.randrange(1 << 32))
         for host in hosts:
             host.regain_power()
 

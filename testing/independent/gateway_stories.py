@@ -395,7 +395,7 @@ def snapshots_of_large_trims(w):
             w.do("writes", send, guest, [request("write", offset, BLOCK) for offset in places])
             snapshot, paused = w.spawn(cluster.run, "snapshot", "create", name := f"v@s{n}"), [any_server(w)] * w.chance()
             with frozen(w, *paused):
-                w.dwell(0.1)
+                w.dwell(1.5)
                 trim = w.spawn(send, guest, [request(w.random.choice(["trim", "zero"]), 0, size)])
                 w.dwell(0.3)
                 if w.chance():

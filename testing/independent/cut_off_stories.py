@@ -12,8 +12,10 @@ from faults import (
     destroy,
     destroy_two_racks,
     frozen,
+    holders,
     lose_and_rebuild_map,
     obey_until_served,
+    require,
     restart_gateway,
     says,
     set_faults,
@@ -33,16 +35,17 @@ class ColdTenant(Tenant):
     def __init__(self, w, size):
         super().__init__(w, "t", Shape(size), most_snapshots=None, queues=0)
         w.tenants.append(self)
-        self.complete(self.guests["t"], *cover("write", size * 3 // 4))
+        self.writes = cover("write", size * 3 // 4)
+        self.complete(self.guests["t"], *self.writes)
 
     def complete(self, guest, *batches):
         wait_until(guest.is_up, f"{guest.volume} to boot")
         self.world.do(f"{guest.volume}'s requests", lambda: [guest.submit(batch) for batch in batches])
 
-    def changes(self):
-        """Of all kinds and sizes, to half of the objects. They keep to a few blocks of each, and so meet."""
+    def changes(self, share):
+        """Of all kinds and sizes, to a share of the objects. They keep to a few blocks of each, and so meet."""
         draw, batch = self.random, []
-        for start in draw.sample(range(0, self.shape.size - MIB, MIB), self.shape.size // MIB // 2):
+        for start in [start for start in range(0, self.shape.size - MIB, MIB) if draw.random() < share]:
             near = start + draw.randrange(4) * BLOCK
             places = [(near, BLOCK)] * 6 + [(near, 3 * BLOCK), (near + SECTOR, SECTOR), (start + MIB - BLOCK, 2 * BLOCK)]
             kind = draw.choice(["write", "write", "write", "trim", "zero"])
@@ -51,7 +54,7 @@ class ColdTenant(Tenant):
 
     def write(self):
         for guest in self.guests.values():
-            self.complete(guest, self.changes(), [request("flush")])
+            self.complete(guest, self.changes(0.3), [request("flush")])
 
     def act(self, *others):
         deletes = [self.delete_snapshot] * 3 * any(name != self.parent for name in self.snapshots)
@@ -89,8 +92,8 @@ def cut_off(w, tenant, reached, dark):
         set_faults(w, others, delay_micros=5_000_000)
         time.sleep(0.1)
         for guest in guests * w.random.randint(1, 2):
-            w.spawn(guest.machine.submit, tenant.changes())
-        time.sleep(0.5)
+            w.spawn(guest.machine.submit, tenant.changes(1))
+        time.sleep(0.9)
         w.cut_site() if w.chance() else w.cut("gateway1", *cluster.named("server"))
         set_faults(w, others)
     start_all_but(w, dark)
@@ -105,7 +108,9 @@ def medley(w, may_fill=False):
     cluster, tenant, drained = w.cluster, ColdTenant(w, 24 * MIB), set()
     w.stop_guest("steady")
     cluster.must("volume", "delete", "steady")
-    dark, *dead = [any_server(w, rack) for rack in shuffled(w, cluster.racks)[:3]]
+    cluster.must("balancer", "pause")
+    dark, *dead = shuffled(w, list(holders(w, tenant.writes[0][0])))
+    require(len(dead) == 2, "the first block is not on three servers")
 
     def drain():
         drained.add(server := w.random.choice([dark, *dead, any_server(w)]))

@@ -53,14 +53,19 @@ pub enum Tier {
 
 impl Tier {
     /// How much of the reserve is not for this tier.
-    pub fn must_leave(self, Reserve { size, for_a_merge, .. }: Reserve) -> u64 {
+    pub fn must_leave(self, reserve: Reserve) -> u64 {
+        let Reserve { size, for_a_merge, groups, .. } = reserve;
         let shared = size.saturating_sub(for_a_merge);
         match self {
             Self::Markers => size - shared.div_ceil(2),
             Self::Resends => {
                 size - shared + (shared / 4).min(shared.saturating_sub(MAX_WRITE_BLOCKS.into()))
             }
-            Self::Syncs if for_a_merge > 0 => for_a_merge + 2 * LAST_BLOCKS,
+            // A group whose merge is suspended holds an object's room, so each gets one if there is enough.
+            Self::Syncs if for_a_merge > 0 => {
+                let most = Self::Resends.must_leave(reserve).saturating_sub(2 * LAST_BLOCKS);
+                groups.min(most / for_a_merge).max(1) * for_a_merge + 2 * LAST_BLOCKS
+            }
             Self::Syncs | Self::Upkeep => LAST_BLOCKS,
             Self::Freeing => 0,
         }
@@ -299,6 +304,18 @@ mod tests {
             assert!(capacity < 8192 || for_merges >= OBJECT_BLOCKS.into());
             let for_merges = Tier::Syncs.must_leave(it) - Tier::Upkeep.must_leave(it);
             assert!(capacity < 8192 || for_merges >= OBJECT_BLOCKS.into());
+            assert!(Tier::Syncs.must_leave(it) <= Tier::Resends.must_leave(it));
+        }
+    }
+
+    /// The drive has 40 GiB, or more.
+    #[test]
+    fn a_large_drive_can_merge_while_all_its_other_groups_have_stopped_half_way() {
+        for (groups, capacity) in (1..=64).flat_map(|it| [(it, 10 << 20), (it, 1 << 32)]) {
+            let reservations = Reservations { groups, ..Reservations::default() };
+            let it = reservations.state_of_reserve(Space { capacity, ..with_writable(0) });
+            let for_merges = Tier::Syncs.must_leave(it) - Tier::Upkeep.must_leave(it);
+            assert!(for_merges >= groups as u64 * u64::from(OBJECT_BLOCKS) + LAST_BLOCKS);
             assert!(Tier::Syncs.must_leave(it) <= Tier::Resends.must_leave(it));
         }
     }

@@ -26,5 +26,10 @@ After that, none of 36 runs stayed stuck.
 
 **The cost.** One mebibyte of each drive, and one more field in an ack that is sent only while room is short (the wire format). A drive of under 32 MiB, as the simulator has, keeps no such room.
 
-**What is left.** A group that is interrupted with an object moved, and then has a witness, keeps that room until its merges go on. The drive's other merges wait meanwhile, and `status` names them
-(`known_bug_a_merge_that_is_suspended…`). The object cannot be removed beside a witness, and room for every group to stop so would be a mebibyte for each.
+## A merge that is suspended
+
+A group that is interrupted with an object moved, and then has a witness, keeps that room until its merges go on. The object cannot be removed beside a witness. One such group stopped the merges of any drive
+whose reserve a catch-up had used. A catch-up now leaves a mebibyte for each of the drive's groups, as far as that fits into the quarter that resends leave anyway. So it costs guests nothing, and a catch-up at most 64 MiB.
+`a_large_drive_can_merge_while…` catches `one-merge-holds-all-the-room`.
+
+**What is left.** That is room for one suspended group in each 600 MiB of the drive, and for 63 at most. Beyond that the other merges wait, and `status` names them. `known_bug_a_merge_that_is_suspended…` shows it on a drive of 64 MiB.

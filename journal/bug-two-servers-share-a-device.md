@@ -66,6 +66,19 @@ some time. Let the delay in history 2 be longer than that, and B writes there to
 To refuse the situation beforehand does not do either. An exclusive open is known only to one machine's kernel: we make one, and it keeps out a second server on the same machine and path.
 A reservation in the device is exact, since B can have the device reject A's writes. But a virtual or networked disk need not offer one, so there the two histories remain.
 
+### What such a write can do
+
+We looked for a way to make it harmless instead, and went through what can be in flight. This is by reading.
+
+| What lands late | What the new owner makes of it |
+|---|---|
+| Data, an index node, a page, or a discard | Whatever points there holds another checksum, so it is damage, and is repaired from another copy. |
+| A journal block | It names the old owner's session, so it is a gap. |
+| A superblock | The next checkpoints supersede it. A start before them may believe it, and then finds an older count of starts, so the drive is an old image. |
+| The mark | It stops. |
+
+Each is what a drive does that misdirects writes or returns as an old image, which promises D1 and D2 cover. So saved data is lost only if the same befalls its other copies, in their own racks, before it is repaired.
+
 ### An attempt that we withdrew
 
 We built a server that refuses any block device with another's mark, until an operator has released it with a new command, as ZFS does with a pool that was not exported. Two marks and Lamport's splitter

@@ -77,8 +77,10 @@ impl History {
         assert!(kept <= intact, "a sync proves nothing until it has ended");
         // A counted copy gets no operation until it is whole again.
         let head_still_speaks = kept == intact && record.counts(cx.me());
-        // The sync may need the room beneath those of its last writes that have since been saved.
-        cx.local.store.settle(group, kept.min(follow.settled));
+        // The sync may need the room beneath those of its last writes that are known to have been saved.
+        if !target.is_beyond_ends(kept) {
+            cx.local.store.settle(group, kept.min(follow.settled));
+        }
         if !head_still_speaks && self.hard_state.intact != Intact::Through(kept) {
             self.hard_state.intact = Intact::Through(kept);
             cx.submit(self.hard_state.as_change(), None)?;

@@ -24,7 +24,7 @@ Four things had relied on the room coming back at once.
 **Tests.** `a_full_drive_keeps_what_lies_beneath_an_unsettled_write` is the known bug's test as it was, and catches `full-drive-keeps-nothing`. `a_store_that_is_short_of_room_settles_by_itself` demanded
 the bug, and has given way to the test of the first row above. The other rows' tests are in `sync/room_tests.rs`. `undo::` in the store's torture now has an exact model of tails, on drives that fill up.
 
-**Rerun.** None of 400 seeds of the simulator's profile `full` failed, and none of 60 in `tails`. The outside check's story `cut-merges` passed in 1 run of 1.
+**Rerun.** None of 900 seeds of the simulator's profile `full` failed, and none of 60 in `tails`. The outside check's story `cut-merges` passed in 1 run of 1.
 
 **The review** found that a copy which returned after four or more epochs settled its cut-off writes too, since a history gives such old versions the benefit of the doubt. It now settles nothing then
 (`doubtful-write-is-settled`), and so keeps the room beneath its last writes until it is whole. The reviewer read the rest, and found nothing.

@@ -10,8 +10,12 @@ But one drive that goes on without the other [is now announced](bug-a-group-goes
 
 **The test** is `the_survivor_of_two_drives_goes_on_although_the_managers_have_restarted`, with the planted bug `survivor-of-two-is-held`. Seed 9101185 passed with this fix alone.
 
-**The cost.** `accept-loss` drops drives without an announcement. If it has dropped one of two that was only cut off, and etcd is restored from before that while all who heard of it are dark, that drive now goes on with
-a second history. It used to be held. The promises allow this of `accept-loss`, and it is a known issue (`known_bug_a_survivor_of_two_goes_on_beside_an_accepted_loss`). Announcing the loss would make it wait for
-half of the servers, and we have not tried that. One reviewer has checked the argument. It is in no model.
+**The fix caused a wrong answer.** `accept-loss` dropped drives without an announcement. Suppose that it dropped one of two that was only cut off, and that etcd was then restored from before that while all who had heard
+of it were dark. That drive used to be held, and now went on with a second history. So an accepted loss is announced too, like any other change that leaves a drive behind which could go on
+(`after_accepting_loss`). That also makes true what a rebuild of the map had assumed: no voter is left behind unannounced. The test is `a_survivor_of_two_does_not_go_on_beside_an_accepted_loss`,
+with the planted bug `accepted-loss-is-unannounced`. `trust-survivor` needed no change, since its group goes on by an ordinary proposal.
+
+**The cost.** An accepted loss takes one more transaction and a barrier. If less than half of the servers are running, and the others are silent and not known to have failed, the group waits for them or for
+`map confirm`, and `status` says so. The argument is in no model.
 
 **A second review** found the accepted loss above, and no other way to old data through recruits, witnesses, open votes or a survivor's reads, by reading and by trying every series of four proposals (`no_series_of_proposals_leaves_one_of_two_drives_behind_unannounced`).

@@ -239,14 +239,12 @@ impl GroupRecord {
         })
     }
 
-    /// The record that follows an operator's decision to go on with the best of `survivors`.
+    /// The record that follows an operator's decision to go on with the best of `survivors`. It is
+    /// announced, since any drive that it leaves behind may be whole, and only cut off.
     pub fn after_accepting_loss(&self, survivors: &[DriveId]) -> Result<Self, Rejection> {
         let primary = *survivors.first().ok_or(Rejection::Malformed)?;
-        let mut next = Self { moving: None, trusted: None, ..self.clone() }.recounted(
-            primary,
-            survivors,
-            &[],
-        )?;
+        let next = Self { moving: None, trusted: None, unannounced: true, ..self.clone() };
+        let mut next = next.recounted(primary, survivors, &[])?;
         for member in &mut next.members {
             member.counted_since = member.counted_since.and(Some(next.config));
         }

@@ -25,7 +25,7 @@ pub fn unconfirmed(percent_heard: u128) -> Problem {
 pub fn no_write_quorum() -> Problem {
     let what = "So few drives are running that the others could later confirm a map from before now. \
                 No volume can be changed, no gateway can start, no copy is rebuilt, and no group goes \
-                on from a single copy.";
+                on from a single copy or after an accepted loss.";
     waits_for_drives(what.to_owned())
 }
 

@@ -8,6 +8,7 @@ use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::control::{CopyState, Stall, ToManager};
 
 use crate::announcements::with_survivors_that_go_on;
+use crate::etcd::Etcd;
 use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::old_maps::{restart_managers, set_up};
@@ -318,10 +319,11 @@ fn the_survivor_of_two_drives_goes_on_although_the_managers_have_restarted() {
     assert!(world.groups().iter().all(|it| !it.awaits(silent) && !it.unannounced));
 }
 
-/// An accepted loss is not announced. Only two drives run then, and they are dark when etcd is restored.
-#[test]
-#[should_panic(expected = "the group has two histories")]
-fn known_bug_a_survivor_of_two_goes_on_beside_an_accepted_loss() {
+/// A group waits for two drives. One is cut off, and a loss is accepted while only those servers run that
+/// hold its other copies or that `also_runs` names. Gives a copy of etcd from before, and the three drives.
+fn accept_a_loss_beside_a_copy_that_is_cut_off(
+    also_runs: impl Fn(usize) -> bool,
+) -> (World, Etcd, [DriveId; 3]) {
     let mut world = with_survivors_that_go_on(7, 7, 1);
     world.call(0, Request::PauseBalancer { paused: true }).unwrap();
     let group = world.groups().remove(0);
@@ -332,8 +334,8 @@ fn known_bug_a_survivor_of_two_goes_on_beside_an_accepted_loss() {
     world.script.written_in.insert(group.id, world.groups()[0].config);
     let backup = world.etcd.clone();
 
-    let knows_better = |it| it == server(partner) || it == server(old_copy);
-    set_up(&mut world, knows_better);
+    let has_a_copy = |it| it == server(partner) || it == server(old_copy);
+    set_up(&mut world, |it| has_a_copy(it) || (also_runs(it) && it != server(cut_off)));
     let (outdated, missing) = (vec![partner, old_copy], vec![cut_off]);
     let stall = Stall::TooFewVotes { voters: Vec::new(), outdated, missing };
     world.script.survivors_go_on = false;
@@ -342,13 +344,37 @@ fn known_bug_a_survivor_of_two_goes_on_beside_an_accepted_loss() {
     world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap();
     world.script.primaries_say = None;
     world.run(10);
-    let theirs = world.groups().remove(0);
-    assert!(!theirs.awaits(cut_off) && !theirs.unannounced && !theirs.open_vote);
+    (world, backup, [partner, cut_off, old_copy])
+}
 
-    set_up(&mut world, |it| !knows_better(it));
+fn has_gone_on_without(world: &World, drive: DriveId) -> bool {
+    let group = world.groups().remove(0);
+    !group.awaits(drive) && !group.unannounced && !group.open_vote
+}
+
+/// The two drives that heard of it are dark when etcd is restored.
+#[test]
+fn a_survivor_of_two_does_not_go_on_beside_an_accepted_loss() {
+    let (mut world, backup, [partner, cut_off, old_copy]) =
+        accept_a_loss_beside_a_copy_that_is_cut_off(|_| false);
+    let has_the_loss_served = has_gone_on_without(&world, cut_off);
+
+    set_up(&mut world, |it| it != server(partner) && it != server(old_copy));
     (world.etcd, world.script.survivors_go_on) = (backup, true);
     restart_managers(&mut world);
     world.run(GRACE_S + 30);
-    let ours = world.groups().remove(0);
-    assert!(ours.awaits(partner) || ours.unannounced, "the group has two histories");
+    assert!(has_gone_on_without(&world, partner));
+    assert!(!has_the_loss_served, "the group has two histories");
+}
+
+#[test]
+fn an_accepted_loss_serves_once_half_of_the_servers_know_of_it_or_are_given_up() {
+    let (world, _, [_, cut_off, _]) = accept_a_loss_beside_a_copy_that_is_cut_off(|_| true);
+    assert!(has_gone_on_without(&world, cut_off));
+
+    let (mut world, ..) = accept_a_loss_beside_a_copy_that_is_cut_off(|_| false);
+    assert_says(&world.status(0), "after an accepted loss");
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.run(5);
+    assert!(has_gone_on_without(&world, cut_off));
 }

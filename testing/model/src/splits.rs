@@ -3,9 +3,10 @@
 //! Invariant: the group serves with changed members under at most one of the two maps.
 //!
 //! The maps begin alike, and each changes the group once. If two copies are kept, that is an ordinary
-//! failover, and waits for nothing. If one is, with or without a standby, it is a lone survivor. Whoever has heard of one side's
-//! change follows only that side, but a manager forgets this when it restarts. [`quorums`](crate::quorums)
-//! has the other drives, of which this keeps only which sides they have given a quorum.
+//! failover, and waits only to be seconded. If one is, with or without a standby, it is a lone survivor.
+//! Whoever has heard of one side's change follows only that side, but a manager forgets this when it
+//! restarts. [`quorums`](crate::quorums) has the other drives, of which this keeps only which sides they
+//! have given a quorum.
 
 use stateright::{Model, Property};
 
@@ -19,9 +20,13 @@ type Set = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// To leave two silent copies behind, a survivor needs the testimony of every manager.
-    AllManagersTestify,
-    /// None of them may have restarted since those drives were heard.
+    /// A failover needs most managers to have sent it, or a read quorum to have noted it.
+    FailoverIsSeconded,
+    /// A write quorum will not do in the place of that read quorum.
+    SecondedByAReadQuorum,
+    /// To leave two silent copies behind, a survivor needs the testimony of most managers.
+    ManagersTestify,
+    /// None of those may have restarted since the two drives were heard.
     NoneHasRestarted,
     /// To leave less behind, it needs a read quorum or most managers.
     BreakTies,
@@ -42,8 +47,10 @@ struct Side {
     kept: Set,
     has_write_quorum: bool,
     has_read_quorum: bool,
-    /// The drives that have reported since a manager was last seen to have restarted.
-    heard: Set,
+    /// The managers that have restarted since one of the drives was last heard.
+    forgetful: Set,
+    /// The managers that have sent the failover to its primary.
+    seconded: Set,
     /// The managers that have testified.
     testified: Set,
     may_serve: bool,
@@ -62,29 +69,30 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    Change {
-        manager: usize,
-        kept: Set,
-    },
-    Follow {
-        manager: usize,
-    },
-    Restart {
-        manager: usize,
-    },
-    Testify {
-        manager: usize,
-    },
-    /// Every drive that has not heard of the other side does so. Fewer would release less.
-    Report,
-    Note {
-        drive: usize,
-    },
-    Announce {
-        to_a_read_quorum: bool,
-    },
+    Change { manager: usize, kept: Set },
+    Follow { manager: usize },
+    Restart { manager: usize },
+    Testify { manager: usize },
+    Second { manager: usize },
+    Note { drive: usize },
+    Announce { to_a_read_quorum: bool },
     Release,
     Serve,
+}
+
+impl State {
+    fn following(&self, on: usize) -> Set {
+        (0..DRIVES).map(|it| Set::from(self.drives[it] == Some(on)) << it).sum()
+    }
+
+    /// Drops what can no longer matter, which leaves far fewer states.
+    fn tidy(&mut self) {
+        for side in &mut self.sides {
+            if side.may_serve || (side.kept & self.copies).count_ones() > 1 {
+                side.forgetful = 0;
+            }
+        }
+    }
 }
 
 impl Splits {
@@ -99,17 +107,20 @@ impl Splits {
     fn take(&self, state: &mut State, on: usize, step: Step) -> Option<()> {
         let (before, other) = (*state, state.sides[1 - on]);
         let is_free = |it: Option<usize>| (it != Some(1 - on)).then_some(());
-        let noted: Set = (0..DRIVES).map(|it| Set::from(before.drives[it] == Some(on)) << it).sum();
+        let noted = before.following(on);
         let side = &mut state.sides[on];
-        if !matches!(step, Step::Change { .. } | Step::Restart { .. } | Step::Report) {
+        let is_failover = (side.kept & before.copies).count_ones() > 1;
+        if !matches!(step, Step::Change { .. } | Step::Restart { .. }) {
             (side.kept != 0).then_some(())?;
         }
+        (!side.may_serve || !matches!(step, Step::Testify { .. } | Step::Second { .. }))
+            .then_some(())?;
         match step {
             Step::Change { manager, kept } => {
                 is_free(before.managers[manager])?;
                 (side.kept == 0 && kept & !before.awaited == 0 && kept != before.awaited)
                     .then_some(())?;
-                (side.kept, side.may_serve) = (kept, (kept & before.copies).count_ones() > 1);
+                side.kept = kept;
                 state.managers[manager] = Some(on);
             }
             Step::Follow { manager } => {
@@ -121,19 +132,22 @@ impl Splits {
                 (!other.has_write_quorum).then_some(())?;
                 let is_alike = side.kept == 0 && other.kept == 0;
                 state.managers[manager] = (!is_alike).then_some(on);
-                // A testimony that was given earlier is of the process that has ended.
-                for side in state.sides.iter_mut().filter(|it| it.testified >> manager & 1 == 0) {
-                    side.heard = 0;
+                // A testimony that was given earlier is of the process that has ended. Every drive that
+                // has not heard of the other side reports at once. Fewer, or later, would release less.
+                for (on, side) in state.sides.iter_mut().enumerate() {
+                    let is_unheard = before.following(1 - on) & before.awaited != 0;
+                    side.forgetful |= (Set::from(is_unheard) << manager) & !side.testified;
                 }
             }
             Step::Testify { manager } => {
                 let is_due = side.has_write_quorum || !self.obeys(Rule::TestifyAfterAnnouncing);
-                (is_due && before.managers[manager] == Some(on)).then_some(())?;
+                (is_due && !is_failover && before.managers[manager] == Some(on)).then_some(())?;
                 side.testified |= 1 << manager;
             }
-            Step::Report => {
-                let reports = |it: usize| Set::from(is_free(before.drives[it]).is_some()) << it;
-                side.heard |= (0..DRIVES).map(reports).sum::<Set>();
+            Step::Second { manager } => {
+                let has_arrived = is_failover && side.kept & noted != 0;
+                (has_arrived && before.managers[manager] == Some(on)).then_some(())?;
+                side.seconded |= 1 << manager;
             }
             // From a manager, or from another drive.
             Step::Note { drive } => {
@@ -148,6 +162,12 @@ impl Splits {
                 side.has_write_quorum = true;
                 side.has_read_quorum |= needs_more;
             }
+            Step::Release if is_failover => {
+                side.may_serve |= 2 * side.seconded.count_ones() as usize > MANAGERS
+                    || side.has_read_quorum
+                    || (side.has_write_quorum && !self.obeys(Rule::SecondedByAReadQuorum))
+                    || !self.obeys(Rule::FailoverIsSeconded);
+            }
             Step::Release => {
                 let silent = before.awaited & !side.kept & !noted;
                 let testimonies = side.testified.count_ones() as usize;
@@ -158,11 +178,9 @@ impl Splits {
                             || 2 * testimonies > MANAGERS
                             || !self.obeys(Rule::BreakTies)
                     }
-                    _ if !self.obeys(Rule::AllManagersTestify) => true,
-                    _ => {
-                        testimonies == MANAGERS
-                            && (silent & !side.heard == 0 || !self.obeys(Rule::NoneHasRestarted))
-                    }
+                    _ if !self.obeys(Rule::ManagersTestify) => true,
+                    _ if !self.obeys(Rule::NoneHasRestarted) => 2 * testimonies > MANAGERS,
+                    _ => 2 * (side.testified & !side.forgetful).count_ones() as usize > MANAGERS,
                 };
                 side.may_serve |= side.has_write_quorum && is_safe;
             }
@@ -183,10 +201,11 @@ impl Model for Splits {
 
     fn actions(&self, _: &State, actions: &mut Vec<(usize, Step)>) {
         use Step::*;
-        let mut steps = vec![Report, Release, Serve];
+        let mut steps = vec![Release, Serve];
         steps.extend([false, true].map(|to_a_read_quorum| Announce { to_a_read_quorum }));
         for manager in 0..MANAGERS {
-            steps.extend([Follow { manager }, Restart { manager }, Testify { manager }]);
+            steps.extend([Follow { manager }, Restart { manager }]);
+            steps.extend([Testify { manager }, Second { manager }]);
         }
         steps.extend((0..DRIVES).map(|drive| Note { drive }));
         // Any other changes are these under other names.
@@ -200,6 +219,7 @@ impl Model for Splits {
     fn next_state(&self, state: &State, (on, step): (usize, Step)) -> Option<State> {
         let mut next = *state;
         self.take(&mut next, on, step)?;
+        next.tidy();
         (next != *state).then_some(next)
     }
 
@@ -208,12 +228,19 @@ impl Model for Splits {
             Property::always("the group has one history", |_, state: &State| {
                 !state.sides.iter().all(|side| side.has_served)
             }),
-            Property::sometimes("a survivor goes on without two", |_, state: &State| {
+            Property::sometimes(
+                "a survivor goes on without two and a manager",
+                |_, state: &State| {
+                    let Side { kept, has_served, testified, .. } = state.sides[0];
+                    has_served
+                        && (kept, testified) == (0b001, 0b011)
+                        && state.copies == 0b111
+                        && state.drives[1..] == [None; 2]
+                },
+            ),
+            Property::sometimes("one manager makes a failover", |_, state: &State| {
                 let Side { kept, has_served, .. } = state.sides[0];
-                has_served
-                    && kept == 0b001
-                    && state.copies == 0b111
-                    && state.drives[1..] == [None; 2]
+                has_served && kept == 0b011 && state.managers[1..] == [None; 2]
             }),
         ]
     }

@@ -5,7 +5,7 @@ use holdfast_model::splits::{Rule, Splits};
 fn has_one_history(without: Option<Rule>, has_no_ties: bool) -> bool {
     let verdict = Splits { without, has_no_ties }.check(2);
     println!("without {without:?}: {verdict:?}");
-    assert!(without.is_some() || verdict.reached == ["a survivor goes on without two"]);
+    assert!(without.is_some() || verdict.reached.len() == 2);
     verdict.violation.is_none()
 }
 
@@ -17,7 +17,8 @@ fn holds_however_the_network_is_split() {
 #[test]
 fn fails_without_any_one_rule() {
     use Rule::*;
-    for rule in [AllManagersTestify, NoneHasRestarted, BreakTies, TestifyAfterAnnouncing] {
+    let for_survivors = [ManagersTestify, NoneHasRestarted, BreakTies, TestifyAfterAnnouncing];
+    for rule in for_survivors.into_iter().chain([FailoverIsSeconded, SecondedByAReadQuorum]) {
         assert!(!has_one_history(Some(rule), false), "{rule:?}");
     }
 }
@@ -25,5 +26,5 @@ fn fails_without_any_one_rule() {
 /// The side without a quorum makes an ordinary failover, which needs none.
 #[test]
 fn breaking_ties_is_not_enough() {
-    assert!(!has_one_history(Some(Rule::AllManagersTestify), true));
+    assert!(!has_one_history(Some(Rule::ManagersTestify), true));
 }

@@ -22,6 +22,14 @@ pub struct Dropped {
 }
 
 impl GroupRecord {
+    /// The drop that must be *seconded* before any copy is activated under this record: most managers must
+    /// have sent it, or a read quorum of drives have noted it. Otherwise the dropped drive could go on too,
+    /// under a fork. A record that waits for its vote to be closed, or to be announced, has that instead.
+    pub fn drop_to_second(&self) -> Option<Dropped> {
+        let is_held_anyway = self.open_vote || self.unannounced;
+        self.last_drop.filter(|it| it.since > self.served_in && !is_held_anyway)
+    }
+
     /// This record as it must be written in the place of `previous`. `served_in` is the last config in
     /// which the group is known to have served. Knowing too little only costs an announcement.
     pub fn succeeding(mut self, previous: &Self, served_in: u32) -> Self {

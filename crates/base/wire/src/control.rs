@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
-    AttachmentId, Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, Tag,
+    AttachmentId, Dropped, Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, Tag,
     VersionVector,
 };
 use schemars::JsonSchema;
@@ -32,6 +32,9 @@ pub enum ToManager {
     Propose(Vec<Proposal>),
     /// From a lone survivor that wants to answer reads.
     AskLease(LeaseRequest),
+    /// From a primary that too few managers have sent its group's last drop. The answer is the route,
+    /// and in the end [`Orders::noted_drops`].
+    AskToSecond(GroupId),
     /// The group has durably fenced the volume out and dropped its data.
     Purged {
         group: GroupId,
@@ -157,6 +160,8 @@ pub struct Orders {
     pub announcements: Vec<(DriveId, u64)>,
     /// Drives that are to say when they have made `versions` durable. Repeated until `Announced`.
     pub must_note: Vec<DriveId>,
+    /// A read quorum has noted these, so they need no other manager's word.
+    pub noted_drops: Vec<(GroupId, Dropped)>,
     /// Drives that are up although the map lacks them, and must enrol again. A blank drive can have
     /// enrolled in an emptied etcd, which leaves it no version to show that.
     pub unknown_drives: Vec<DriveId>,

@@ -26,7 +26,7 @@ pub fn were_heard(view: View, rivals: &[DriveId], since: Option<Time>) -> bool {
     since.is_some() && rivals.iter().all(|&it| view.last_up(it) >= since)
 }
 
-/// Whether the group could not go on without its silent drives, because some manager cannot testify. It
+/// Whether the group could not go on without its silent drives, because most managers cannot testify. It
 /// is then better off as it is: a survivor answers reads, and the others can do without it if they return.
 pub fn would_be_held(view: View, group: &GroupRecord, managers_run_since: Option<Time>) -> bool {
     let mut silent = left_behind(view, group);

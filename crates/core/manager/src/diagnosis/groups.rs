@@ -253,7 +253,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::NeedsManager => status.critical(
             stalled("a change of members is waiting for a manager"),
-            "Check that the servers reach a manager, and that it reaches etcd.",
+            "Check that the servers reach most of the managers, and that those reach etcd.",
         ),
         Verdict::Peering => status.warn(
             format!("The copies of {named} are agreeing on a new epoch."),

@@ -51,8 +51,8 @@ pub fn unsurveyed(drives: &[DriveId]) -> Option<Problem> {
 pub fn held_back(groups: &[&GroupId]) -> Problem {
     waits_for_drives(format!(
         "The last running copy of {} may not serve. The other copies have been silent since this \
-         manager read the map, or another manager is silent or has restarted. So they may know of a \
-         newer one.",
+         manager read the map, or the other managers are silent or have restarted. So they may know \
+         of a newer one.",
         some("group", groups)
     ))
 }

@@ -77,20 +77,25 @@ impl Manager {
         2 * (1 + followers.count()) > 1 + others.len()
     }
 
-    /// Whether all of them had.
-    pub(super) fn do_all_managers_follow(&self, revision: Revision, since: Time) -> bool {
-        let follows =
-            |it: &Option<Heard>| it.as_ref().is_some_and(|it| self.follows(it, revision, since));
-        self.testimonies.0.as_ref().is_some_and(|others| others.values().all(follows))
+    /// Like [`Self::managers_run_since`], but of those that had.
+    pub(super) fn followers_run_since(&self, revision: Revision, since: Time) -> Option<Time> {
+        self.testimonies.0.as_ref()?;
+        self.enough_run_since(|it| self.follows(it, revision, since))
     }
 
-    /// Since when all the others remember what they have acted on. `None` if one has fallen silent.
+    /// Since when so many managers remember what they have acted on that the rest could second no drop.
+    /// `None` if too many have fallen silent.
     pub(super) fn managers_run_since(&self, now: Time) -> Option<Time> {
-        let mut others = self.testimonies.0.iter().flat_map(BTreeMap::values);
-        others.try_fold(Time::default(), |since, heard| {
-            let heard = heard.as_ref().filter(|it| now - it.asked < TESTIMONY_DUE)?;
-            Some(since.max(heard.known_since))
-        })
+        self.enough_run_since(|it| now - it.asked < TESTIMONY_DUE)
+    }
+
+    /// That is at least half of them. This one counts too, since it has heard no drive before it started.
+    fn enough_run_since(&self, counts: impl Fn(&Heard) -> bool) -> Option<Time> {
+        let others = || self.testimonies.0.iter().flat_map(BTreeMap::values);
+        let starts = others().flatten().filter(|it| counts(it)).map(|it| it.known_since);
+        let mut starts = Vec::from_iter(starts.chain([Time::default()]));
+        starts.sort_unstable();
+        starts.get(others().count() / 2).copied()
     }
 
     fn follows(&self, heard: &Heard, revision: Revision, since: Time) -> bool {

@@ -35,16 +35,18 @@ fn run_only(world: &mut World, servers: Range<usize>) {
     world.run(20);
 }
 
-fn assert_that_none_has_parted(
-    before: &[GroupRecord],
-    ours: &[GroupRecord],
-    theirs: &[GroupRecord],
-) {
+fn is_held(world: &World, group: &GroupRecord) -> bool {
+    group.unannounced
+        || group.open_vote
+        || world.servers[server(group.primary)].awaits_seconding(group)
+}
+
+fn assert_that_none_has_parted(world: &World, before: &[GroupRecord], theirs: &[GroupRecord]) {
     let mut rivals = 0;
-    for ((old, a), b) in before.iter().zip(ours).zip(theirs) {
+    for ((old, a), b) in before.iter().zip(&world.groups()).zip(theirs) {
         let are_apart = a.awaited().all(|drive| !b.awaits(drive));
         if a.config > old.config && b.config > old.config && are_apart {
-            assert!(a.unannounced || b.unannounced, "a group has gone on under both maps");
+            assert!(is_held(world, a) || is_held(world, b), "a group has gone on under both maps");
             rivals += 1;
         }
     }
@@ -58,7 +60,7 @@ fn no_group_goes_on_in_both_parts_whether_or_not_they_are_halves() {
         let before = world.groups();
         let theirs = split(&mut world, first, 6);
         run_only(&mut world, 0..first);
-        assert_that_none_has_parted(&before, &world.groups(), &theirs);
+        assert_that_none_has_parted(&world, &before, &theirs);
     }
 }
 
@@ -74,16 +76,32 @@ fn a_rebuild_after_the_split_sets_aside_the_survivors_that_were_held_back() {
     assert_eq!(rebuilt.state, MapRebuildState::Done, "{rebuilt:?}");
 }
 
-/// It has forgotten the failovers that it made under the other etcd.
+/// Two managers have seconded failovers under the other etcd. One of them has forgotten that.
 #[test]
 fn a_manager_that_has_restarted_on_this_side_does_not_release_a_survivor() {
+    let (mut world, before, theirs) = split_with_one_manager_on_this_side();
+    world.managers[1] = ManagerNode::new(world.now);
+    world.run(20);
+    assert_that_none_has_parted(&world, &before, &theirs);
+}
+
+#[test]
+fn no_group_goes_on_in_both_parts_if_the_smaller_has_most_managers() {
+    let (world, before, theirs) = split_with_one_manager_on_this_side();
+    assert_that_none_has_parted(&world, &before, &theirs);
+}
+
+/// The other two have only two of the six servers. Gives the groups before, and as those two have them.
+fn split_with_one_manager_on_this_side() -> (World, Vec<GroupRecord>, Vec<GroupRecord>) {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     let before = world.groups();
-    let theirs = split(&mut world, 4, 6);
+    fork(&mut world, 4, 6);
+    (world.managers[1].deaf_to, world.managers[1].shares_the_fork) = ((0..4).collect(), true);
+    run_only(&mut world, 4..6);
+    let theirs = Vec::from_iter(world.managers[2].core.groups().cloned());
+    assert!(theirs.iter().any(|it| it.counted().all(|it| server(it) >= 4) && !is_held(&world, it)));
     run_only(&mut world, 0..4);
-    world.managers[2] = ManagerNode::new(world.now);
-    world.run(10);
-    assert_that_none_has_parted(&before, &world.groups(), &theirs);
+    (world, before, theirs)
 }
 
 /// A rack is dark, so each group waits for only two drives. The split parts those.
@@ -97,7 +115,7 @@ fn two_copies_do_not_each_go_on_without_the_other() {
     let before = world.groups();
     let theirs = split(&mut world, 2, 4);
     run_only(&mut world, 0..2);
-    assert_that_none_has_parted(&before, &world.groups(), &theirs);
+    assert_that_none_has_parted(&world, &before, &theirs);
 }
 
 /// A dropped copy has returned. The other side counts it before it drops this side's, and so seems to keep two.
@@ -118,7 +136,7 @@ fn a_copy_that_first_recruits_another_does_not_go_on_beside_its_rival() {
     let theirs = Vec::from_iter(world.managers[2].core.groups().cloned());
     assert!(theirs.iter().any(|it| it.id == group.id && !it.awaits(ours)));
     run_only(&mut world, 0..4);
-    assert_that_none_has_parted(&before, &world.groups(), &theirs);
+    assert_that_none_has_parted(&world, &before, &theirs);
 }
 
 fn drive(server: u64) -> DriveId {
@@ -144,22 +162,24 @@ fn propose(
     world.tell(manager, from, ToManager::Propose(vec![proposal]));
 }
 
-fn lose_the_last_manager(world: &mut World) {
-    (world.managers[2].is_mute, world.managers[2].cut_from_etcd) = (true, true);
+fn lose_manager(world: &mut World, number: usize) {
+    let node = &mut world.managers[number];
+    (node.is_mute, node.cut_from_etcd, node.is_walled_off) = (true, true, true);
+    node.deaf_to = (0..world.servers.len()).collect();
 }
 
 fn is_stalled(world: &World, group: &GroupRecord) -> bool {
     let is_dark = |drive: DriveId| !world.servers[server(drive)].up;
-    group.unannounced || group.awaited().any(is_dark)
+    is_held(world, group) || group.awaited().any(is_dark)
 }
 
-/// Two servers fall silent together with a manager. Gives the groups that had a copy on each.
-fn lose_two_copies_and_a_manager() -> (World, Vec<GroupRecord>) {
+/// Two servers fall silent together with these managers. Gives the groups that had a copy on each.
+fn lose_two_copies_and(managers: &[usize]) -> (World, Vec<GroupRecord>) {
     let mut world = with_survivors_that_go_on(3, 12, 2);
     let mut hit = world.groups();
     hit.retain(|it| it.counted().filter(|it| [1, 2].contains(&server(*it))).count() == 2);
     assert!(!hit.is_empty());
-    lose_the_last_manager(&mut world);
+    managers.iter().for_each(|&it| lose_manager(&mut world, it));
     set_up(&mut world, |server| server != 1 && server != 2);
     world.run(25);
     (world, hit)
@@ -170,12 +190,12 @@ fn lose_two_copies_and_a_manager() -> (World, Vec<GroupRecord>) {
 fn a_survivor_that_waits_for_a_manager_stays_as_it_is_until_a_copy_returns_or_an_operator_says_so()
 {
     for is_confirmed in [false, true] {
-        let (mut world, hit) = lose_two_copies_and_a_manager();
+        let (mut world, hit) = lose_two_copies_and(&[1, 2]);
         for old in hit {
             let now = world.groups().into_iter().find(|it| it.id == old.id).unwrap();
             assert_eq!(now.members, old.members);
         }
-        assert_says(&world.status(0), "another manager is silent");
+        assert_says(&world.status(0), "the other managers are silent");
 
         match is_confirmed {
             true => drop(world.call(0, Request::ConfirmMap).unwrap()),
@@ -187,10 +207,34 @@ fn a_survivor_that_waits_for_a_manager_stays_as_it_is_until_a_copy_returns_or_an
 }
 
 #[test]
-#[should_panic(expected = "a survivor takes no writes")]
-fn known_bug_two_copies_that_fall_silent_with_a_manager_need_an_operator() {
-    let (world, _) = lose_two_copies_and_a_manager();
+fn two_copies_that_fall_silent_with_a_manager_need_no_operator() {
+    let (world, _) = lose_two_copies_and(&[2]);
     assert!(!world.groups().iter().any(|it| is_stalled(&world, it)), "a survivor takes no writes");
+}
+
+#[test]
+fn nor_do_they_if_that_manager_restarts_at_once() {
+    let mut world = with_survivors_that_go_on(3, 12, 2);
+    set_up(&mut world, |server| server != 1 && server != 2);
+    world.managers[2] = ManagerNode::new(world.now);
+    world.run(25);
+    assert!(!world.groups().iter().any(|it| is_stalled(&world, it)), "a survivor takes no writes");
+}
+
+#[test]
+#[should_panic(expected = "a survivor takes no writes")]
+fn known_bug_two_copies_that_fall_silent_with_two_managers_need_an_operator() {
+    let (world, _) = lose_two_copies_and(&[1, 2]);
+    assert!(!world.groups().iter().any(|it| is_stalled(&world, it)), "a survivor takes no writes");
+}
+
+#[test]
+fn the_drives_second_a_failover_if_only_one_manager_is_left() {
+    let mut world = with_survivors_that_go_on(3, 6, 1);
+    [1, 2].into_iter().for_each(|it| lose_manager(&mut world, it));
+    set_up(&mut world, |server| server % 3 != 0);
+    world.run(10);
+    assert!(!world.groups().iter().any(|it| is_stalled(&world, it)));
 }
 
 /// The first group has dropped a dead copy, and serves with a standby. Gives its two copies, and that.
@@ -256,7 +300,7 @@ fn a_change_goes_on_with_the_answer_that_rules_out_a_fork() {
 #[test]
 fn a_survivor_needs_no_third_manager_if_its_copies_went_one_after_another() {
     let (mut world, [survivor, second, witness]) = with_a_witness();
-    lose_the_last_manager(&mut world);
+    lose_manager(&mut world, 2);
     [second, witness].into_iter().for_each(|it| world.servers[server(it)].up = false);
     assert!(goes_on_alone(&mut world, survivor));
 }
@@ -293,7 +337,7 @@ fn drop_two_without_serving(do_managers_restart: bool) {
         }
         world.run(10);
     }
-    assert_that_none_has_parted(&before, &world.groups(), &theirs);
+    assert_that_none_has_parted(&world, &before, &theirs);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub struct ManagerNode {
     pub cut_from_etcd: bool,
     /// An etcd of its own, which it uses in place of the world's.
     pub fork: Option<Etcd>,
+    /// It uses the last manager's instead.
+    pub shares_the_fork: bool,
     /// Transactions take effect, but it is told that they failed.
     pub answers_lost: u32,
     /// The servers that it cannot hear.
@@ -71,6 +73,7 @@ impl ManagerNode {
             watch_stalled: false,
             cut_from_etcd: false,
             fork: None,
+            shares_the_fork: false,
             answers_lost: 0,
             deaf_to: BTreeSet::new(),
             is_walled_off: false,
@@ -171,10 +174,10 @@ impl World {
         // All plan before any is heard by etcd, so that they collide.
         self.managers.iter_mut().for_each(|node| node.core.advance(self.now));
         for number in 0..self.managers.len() {
-            let node = &mut self.managers[number];
-            let mut fork = node.fork.take();
-            node.exchange(self.now, fork.as_mut().unwrap_or(&mut self.etcd));
-            node.fork = fork;
+            let owner = if self.managers[number].shares_the_fork { 2 } else { number };
+            let mut fork = self.managers[owner].fork.take();
+            self.managers[number].exchange(self.now, fork.as_mut().unwrap_or(&mut self.etcd));
+            self.managers[owner].fork = fork;
             self.deliver(number);
         }
     }
@@ -194,6 +197,7 @@ impl World {
                 (_, _, Message::Pong { .. }) => drop(self.pongs.insert(number)),
                 (Endpoint::Lane(lane), _, Message::FromManager(m)) => self.to_lanes.push((lane, m)),
                 (from, Some(server), Message::FromManager(message)) => {
+                    server.note_sender(number, &message);
                     let saved = self.catalogs.hear(server, &message);
                     for answer in saved.into_iter().chain(server.hear(message)) {
                         core.handle_message(self.now, from, Message::ToManager(answer));

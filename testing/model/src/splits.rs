@@ -3,7 +3,7 @@
 //! Invariant: the group serves with changed members under at most one of the two maps.
 //!
 //! The maps begin alike, and each changes the group once. If two copies are kept, that is an ordinary
-//! failover, and waits only to be seconded. If one is, with or without a standby, it is a lone survivor.
+//! failover, and waits only to be endorsed. If one is, with or without a standby, it is a lone survivor.
 //! Whoever has heard of one side's change follows only that side, but a manager forgets this when it
 //! restarts. [`quorums`](crate::quorums) has the other drives, of which this keeps only which sides they
 //! have given a quorum.
@@ -21,9 +21,9 @@ type Set = u8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     /// A failover needs most managers to have sent it, or a read quorum to have noted it.
-    FailoverIsSeconded,
+    FailoverIsEndorsed,
     /// A write quorum will not do in the place of that read quorum.
-    SecondedByAReadQuorum,
+    EndorsedByAReadQuorum,
     /// To leave two silent copies behind, a survivor needs the testimony of most managers.
     ManagersTestify,
     /// None of those may have restarted since the two drives were heard.
@@ -50,7 +50,7 @@ struct Side {
     /// The managers that have restarted since one of the drives was last heard.
     forgetful: Set,
     /// The managers that have sent the failover to its primary.
-    seconded: Set,
+    endorsed: Set,
     /// The managers that have testified.
     testified: Set,
     may_serve: bool,
@@ -73,7 +73,7 @@ pub enum Step {
     Follow { manager: usize },
     Restart { manager: usize },
     Testify { manager: usize },
-    Second { manager: usize },
+    Endorse { manager: usize },
     Note { drive: usize },
     Announce { to_a_read_quorum: bool },
     Release,
@@ -113,7 +113,7 @@ impl Splits {
         if !matches!(step, Step::Change { .. } | Step::Restart { .. }) {
             (side.kept != 0).then_some(())?;
         }
-        (!side.may_serve || !matches!(step, Step::Testify { .. } | Step::Second { .. }))
+        (!side.may_serve || !matches!(step, Step::Testify { .. } | Step::Endorse { .. }))
             .then_some(())?;
         match step {
             Step::Change { manager, kept } => {
@@ -144,10 +144,10 @@ impl Splits {
                 (is_due && !is_failover && before.managers[manager] == Some(on)).then_some(())?;
                 side.testified |= 1 << manager;
             }
-            Step::Second { manager } => {
+            Step::Endorse { manager } => {
                 let has_arrived = is_failover && side.kept & noted != 0;
                 (has_arrived && before.managers[manager] == Some(on)).then_some(())?;
-                side.seconded |= 1 << manager;
+                side.endorsed |= 1 << manager;
             }
             // From a manager, or from another drive.
             Step::Note { drive } => {
@@ -163,10 +163,10 @@ impl Splits {
                 side.has_read_quorum |= needs_more;
             }
             Step::Release if is_failover => {
-                side.may_serve |= 2 * side.seconded.count_ones() as usize > MANAGERS
+                side.may_serve |= 2 * side.endorsed.count_ones() as usize > MANAGERS
                     || side.has_read_quorum
-                    || (side.has_write_quorum && !self.obeys(Rule::SecondedByAReadQuorum))
-                    || !self.obeys(Rule::FailoverIsSeconded);
+                    || (side.has_write_quorum && !self.obeys(Rule::EndorsedByAReadQuorum))
+                    || !self.obeys(Rule::FailoverIsEndorsed);
             }
             Step::Release => {
                 let silent = before.awaited & !side.kept & !noted;
@@ -205,7 +205,7 @@ impl Model for Splits {
         steps.extend([false, true].map(|to_a_read_quorum| Announce { to_a_read_quorum }));
         for manager in 0..MANAGERS {
             steps.extend([Follow { manager }, Restart { manager }]);
-            steps.extend([Testify { manager }, Second { manager }]);
+            steps.extend([Testify { manager }, Endorse { manager }]);
         }
         steps.extend((0..DRIVES).map(|drive| Note { drive }));
         // Any other changes are these under other names.

@@ -18,7 +18,7 @@ fn holds_however_the_network_is_split() {
 fn fails_without_any_one_rule() {
     use Rule::*;
     let for_survivors = [ManagersTestify, NoneHasRestarted, BreakTies, TestifyAfterAnnouncing];
-    for rule in for_survivors.into_iter().chain([FailoverIsSeconded, SecondedByAReadQuorum]) {
+    for rule in for_survivors.into_iter().chain([FailoverIsEndorsed, EndorsedByAReadQuorum]) {
         assert!(!has_one_history(Some(rule), false), "{rule:?}");
     }
 }

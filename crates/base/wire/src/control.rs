@@ -34,7 +34,7 @@ pub enum ToManager {
     AskLease(LeaseRequest),
     /// From a primary that too few managers have sent its group's last drop. The answer is the route,
     /// and in the end [`Orders::noted_drops`].
-    AskToSecond(GroupId),
+    AskToEndorse(GroupId),
     /// The group has durably fenced the volume out and dropped its data.
     Purged {
         group: GroupId,

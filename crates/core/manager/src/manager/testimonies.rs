@@ -83,7 +83,7 @@ impl Manager {
         self.enough_run_since(|it| self.follows(it, revision, since))
     }
 
-    /// Since when so many managers remember what they have acted on that the rest could second no drop.
+    /// Since when so many managers remember what they have acted on that the rest could endorse no drop.
     /// `None` if too many have fallen silent.
     pub(super) fn managers_run_since(&self, now: Time) -> Option<Time> {
         self.enough_run_since(|it| now - it.asked < TESTIMONY_DUE)

@@ -24,7 +24,7 @@ pub struct Server {
     pub merged_under: BTreeSet<holdfast_block::LayerId>,
     pub scrub_round: u64,
     /// Who has sent each drop, by its group, drive and config. `None` stands for a read quorum.
-    seconds: BTreeMap<(GroupId, DriveId, u32), BTreeSet<Option<usize>>>,
+    endorsements: BTreeMap<(GroupId, DriveId, u32), BTreeSet<Option<usize>>>,
 }
 
 pub struct Bay {
@@ -136,7 +136,7 @@ impl Server {
             merges: BTreeSet::new(),
             merged_under: BTreeSet::new(),
             scrub_round: 0,
-            seconds: BTreeMap::new(),
+            endorsements: BTreeMap::new(),
         }
     }
 
@@ -152,17 +152,18 @@ impl Server {
 
     pub fn note_sender(&mut self, manager: usize, message: &FromManager) {
         let FromManager::Orders(Orders { routes, noted_drops, .. }) = message else { return };
-        let sent = routes.iter().filter_map(|it| Some((it.record.id, it.record.drop_to_second()?)));
+        let sent =
+            routes.iter().filter_map(|it| Some((it.record.id, it.record.drop_to_endorse()?)));
         let sent = sent.map(|it| (it, Some(manager)));
         for ((group, dropped), by) in sent.chain(noted_drops.iter().map(|&it| (it, None))) {
-            self.seconds.entry((group, dropped.drive, dropped.since)).or_default().insert(by);
+            self.endorsements.entry((group, dropped.drive, dropped.since)).or_default().insert(by);
         }
     }
 
     /// Whether it could not activate this record, if it led the group.
-    pub fn awaits_seconding(&self, group: &GroupRecord) -> bool {
-        group.drop_to_second().is_some_and(|dropped| {
-            let by = self.seconds.get(&(group.id, dropped.drive, dropped.since));
+    pub fn awaits_endorsement(&self, group: &GroupRecord) -> bool {
+        group.drop_to_endorse().is_some_and(|dropped| {
+            let by = self.endorsements.get(&(group.id, dropped.drive, dropped.since));
             by.is_none_or(|by| by.len() < 2 && !by.contains(&None))
         })
     }
@@ -269,7 +270,7 @@ impl Server {
         let is_ours = |drive| self.bays.iter().any(|bay| bay.drive == drive);
         let led = self.routes.values().map(|it| &it.record).filter(|it| is_ours(it.primary));
         requests.extend(
-            led.filter(|it| self.awaits_seconding(it)).map(|it| ToManager::AskToSecond(it.id)),
+            led.filter(|it| self.awaits_endorsement(it)).map(|it| ToManager::AskToEndorse(it.id)),
         );
         let counted = self.routes.values().filter(|route| route.record.counted().any(is_ours));
         let proposals = counted.filter_map(|route| proposal(&route.record, working, script));
@@ -339,7 +340,7 @@ impl Server {
                     state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
                         true if script.overruled_have_more => CopyState::LeftAlone,
                         _ => match state(&route.record, bay.drive, working, script) {
-                            CopyState::Serving if self.awaits_seconding(&route.record) => {
+                            CopyState::Serving if self.awaits_endorsement(&route.record) => {
                                 CopyState::Peering
                             }
                             state => state,

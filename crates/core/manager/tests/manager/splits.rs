@@ -38,7 +38,7 @@ fn run_only(world: &mut World, servers: Range<usize>) {
 fn is_held(world: &World, group: &GroupRecord) -> bool {
     group.unannounced
         || group.open_vote
-        || world.servers[server(group.primary)].awaits_seconding(group)
+        || world.servers[server(group.primary)].awaits_endorsement(group)
 }
 
 fn assert_that_none_has_parted(world: &World, before: &[GroupRecord], theirs: &[GroupRecord]) {
@@ -76,7 +76,7 @@ fn a_rebuild_after_the_split_sets_aside_the_survivors_that_were_held_back() {
     assert_eq!(rebuilt.state, MapRebuildState::Done, "{rebuilt:?}");
 }
 
-/// Two managers have seconded failovers under the other etcd. One of them has forgotten that.
+/// Two managers have endorsed failovers under the other etcd. One of them has forgotten that.
 #[test]
 fn a_manager_that_has_restarted_on_this_side_does_not_release_a_survivor() {
     let (mut world, before, theirs) = split_with_one_manager_on_this_side();
@@ -229,7 +229,7 @@ fn known_bug_two_copies_that_fall_silent_with_two_managers_need_an_operator() {
 }
 
 #[test]
-fn the_drives_second_a_failover_if_only_one_manager_is_left() {
+fn the_drives_endorse_a_failover_if_only_one_manager_is_left() {
     let mut world = with_survivors_that_go_on(3, 6, 1);
     [1, 2].into_iter().for_each(|it| lose_manager(&mut world, it));
     set_up(&mut world, |server| server % 3 != 0);

@@ -4,7 +4,7 @@
 //! A manager that sends a drop has acted on it, and so will not testify for that copy.
 //! docs/design/old-maps.md has the argument.
 //!
-//! Invariant: a drop counts as seconded only once most managers have sent it, or one has said that a read
+//! Invariant: a drop counts as endorsed only once most managers have sent it, or one has said that a read
 //! quorum of drives has noted it.
 
 use std::collections::BTreeMap;
@@ -13,13 +13,13 @@ use holdfast_block::GroupId;
 use holdfast_map::{Dropped, ManagerId, ShardId};
 use holdfast_wire::control::Orders;
 
-pub struct Seconds {
+pub struct Endorsements {
     managers: usize,
     /// Each manager's last word, and whether it spoke for a read quorum too.
     sent: BTreeMap<(GroupId, ManagerId), (Dropped, bool)>,
 }
 
-impl Seconds {
+impl Endorsements {
     pub fn new(managers: usize) -> Self {
         Self { managers, sent: BTreeMap::new() }
     }
@@ -32,7 +32,7 @@ impl Seconds {
             let (record, key) = (&route.record, (route.record.id, from));
             let is_ours = route.site(record.primary).is_some_and(|it| it.shard == me);
             let earlier = self.sent.remove(&key);
-            if let Some(dropped) = record.drop_to_second().filter(|_| is_ours) {
+            if let Some(dropped) = record.drop_to_endorse().filter(|_| is_ours) {
                 let is_noted = earlier == Some((dropped, true))
                     || orders.noted_drops.contains(&(record.id, dropped));
                 self.sent.insert(key, (dropped, is_noted));

@@ -5,8 +5,8 @@
 **The cause.** We had blamed ties, since either half is a write quorum. That was wrong, and the parts need not be halves. The part with two of a group's copies makes an ordinary
 failover, which needs one manager and no quorum. The third copy goes on alone in the other part. The model's `breaking_ties_is_not_enough` shows it.
 
-**The fix.** Either every failover must ask somebody whom the survivor also asks, or the survivor must ask everybody who could have made one. It now does the second:
-[every manager testifies](../docs/design/old-maps.md#a-fork-in-a-split-network), and none may have restarted since the silent copies were heard. A group that has only two copies could
+**The fix.** Either every failover must ask somebody whom the survivor also asks, or the survivor must ask everybody who could have made one. This fix did the second:
+every manager had to testify, and none might have restarted since the silent copies were heard. A group that has only two copies could
 go on from each of them, so keeping only one is now announced too, and needs a read quorum or most managers.
 
 The story still failed after that, because the rebuild took a survivor that had been activated for one that had served. It now knows that an unannounced record has not.
@@ -27,10 +27,8 @@ The story still failed after that, because the rebuild took a survivor that had 
 - A lone survivor's first write waits for a round of testimonies, which managers ask for every 1.5 s.
 - A group that loses its second copy before it has served with a third waits for an announcement, as one that calls back a resting copy does. So does the first
   failover after a power cut of a group that has never been written to with its present members.
-- **A promise is broken, and this is a known issue.** If two copies fall silent together and a manager is silent too, or restarts first, the survivor takes no writes until one of them returns
-  or an operator runs `map confirm`. L4 and L6 say that it needs nobody. Two racks of fifteen include a manager's 37% of the time. We took a stall that `status` names over
-  two histories. The survivor's side cannot tell this from the split, so a cure must change the other side: no drop would reach the drives until a second manager follows it.
-  That is on the path of every failover, and we did not try it. The test is `known_bug_two_copies_that_fall_silent_with_a_manager_need_an_operator`.
+- **It broke promises L4 and L6.** If two copies fell silent together and a manager was silent too, or restarted first, the survivor took no writes. [A later fix](bug-survivor-waits-for-every-manager.md)
+  changed the other side of the split, so that most managers now do for a survivor.
 - The same wait meets a group that has taken no write since it dropped a dead copy, if a power cut follows and another copy stays dark. Nothing then shows that it served in between.
 - The group's record has a new field, so the formats of the map, the wire and a copy's metadata changed.
 

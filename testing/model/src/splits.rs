@@ -88,7 +88,10 @@ impl State {
     /// Drops what can no longer matter, which leaves far fewer states.
     fn tidy(&mut self) {
         for side in &mut self.sides {
-            if side.may_serve || (side.kept & self.copies).count_ones() > 1 {
+            if side.may_serve {
+                (side.testified, side.endorsed) = (0, 0);
+            }
+            if side.may_serve || self.copies != 0b111 || side.kept.count_ones() > 1 {
                 side.forgetful = 0;
             }
         }
@@ -113,8 +116,6 @@ impl Splits {
         if !matches!(step, Step::Change { .. } | Step::Restart { .. }) {
             (side.kept != 0).then_some(())?;
         }
-        (!side.may_serve || !matches!(step, Step::Testify { .. } | Step::Endorse { .. }))
-            .then_some(())?;
         match step {
             Step::Change { manager, kept } => {
                 is_free(before.managers[manager])?;
@@ -231,9 +232,9 @@ impl Model for Splits {
             Property::sometimes(
                 "a survivor goes on without two and a manager",
                 |_, state: &State| {
-                    let Side { kept, has_served, testified, .. } = state.sides[0];
+                    let Side { kept, has_served, .. } = state.sides[0];
                     has_served
-                        && (kept, testified) == (0b001, 0b011)
+                        && (kept, state.managers[2]) == (0b001, None)
                         && state.copies == 0b111
                         && state.drives[1..] == [None; 2]
                 },

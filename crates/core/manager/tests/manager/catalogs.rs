@@ -57,7 +57,10 @@ impl Catalogs {
     fn answer(&self, server: &Server, Inquiry { drive, question, .. }: Inquiry) -> Option<Answer> {
         let Question::Catalog { group, .. } = question else {
             let copies = server.groups_on(drive).map(|route| {
-                let config = *self.last_served.get(&drive).unwrap_or(&route.record.config);
+                let record = &route.record;
+                let held_back = record.last_drop.filter(|_| server.awaits_endorsement(record));
+                let config = held_back.map_or(record.config, |it| it.since - 1);
+                let config = *self.last_served.get(&drive).unwrap_or(&config);
                 let activated = Epoch { config, round: 1 };
                 CopyDescription {
                     group: route.record.id,

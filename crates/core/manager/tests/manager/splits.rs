@@ -7,7 +7,7 @@ use holdfast_manager::api::{MapRebuildState, Request};
 use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::control::{CopyState, Stall, ToManager};
 
-use crate::announcements::with_survivors_that_go_on;
+use crate::announcements::{gone_on_alone, with_survivors_that_go_on};
 use crate::etcd::Etcd;
 use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
@@ -64,16 +64,30 @@ fn no_group_goes_on_in_both_parts_whether_or_not_they_are_halves() {
     }
 }
 
+fn assert_that_the_map_can_be_rebuilt(world: &mut World) {
+    lose_etcd_and_managers(world);
+    set_up(world, |_| true);
+    let rebuilt = rebuild(world, 0, APPLY);
+    assert_eq!(rebuilt.state, MapRebuildState::Done, "{rebuilt:?}");
+}
+
 #[test]
 fn a_rebuild_after_the_split_sets_aside_the_survivors_that_were_held_back() {
+    let (mut world, ..) = split_with_one_manager_on_this_side();
+    assert!(world.groups().iter().any(|it| it.unannounced));
+    assert_that_the_map_can_be_rebuilt(&mut world);
+}
+
+#[test]
+fn a_rebuild_after_the_split_keeps_the_survivors_that_went_on() {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     split(&mut world, 4, 6);
     run_only(&mut world, 0..4);
-    assert!(world.groups().iter().any(|it| it.unannounced));
-    lose_etcd_and_managers(&mut world);
-    set_up(&mut world, |_| true);
-    let rebuilt = rebuild(&mut world, 0, APPLY);
-    assert_eq!(rebuilt.state, MapRebuildState::Done, "{rebuilt:?}");
+    let served = gone_on_alone(&world);
+    assert!(!served.is_empty() && !served.iter().any(|it| is_held(&world, it)));
+    assert_that_the_map_can_be_rebuilt(&mut world);
+    let rebuilt = world.groups();
+    assert!(served.iter().all(|it| rebuilt[it.id.0 as usize].counted().eq(it.counted())));
 }
 
 /// Two managers have endorsed failovers under the other etcd. One of them has forgotten that.

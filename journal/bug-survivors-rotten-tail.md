@@ -42,3 +42,11 @@ write that it loses on every drive.
 
 **The review** rotted only a part of the tail, brought the other drives back in any order, and restarted servers meanwhile. None of 80 seeds lost a block, and 44 of them met the damage. With `tail-is-not-checked`, 7 of 20 did.
 It found the changed tests as strict as before.
+
+## A write that rots on two copies
+
+This is still open (`known_bug_an_unsaved_write_that_rots_on_two_copies…`). Two voters have the same unsaved write, so neither pulls it and neither objects. If it has rotted on both, the group goes on with a marker.
+
+We tried to have the witness take the tail of two voters, as it does a lone voter's. The group then waited for the third copy, as it should. But when that copy was counted as the successor, the two voters dropped it
+again at once, since it had no vote. The simulator showed a new config every few milliseconds, and in the end the block was lost anyway. A real fix must change how votes are judged. It must also stop a primary from
+replacing a witness that is late only because it is looking for that write, and it adds a round of pulls to every failover. We judged all that more dangerous than one block that rots on two drives while it is unsaved.

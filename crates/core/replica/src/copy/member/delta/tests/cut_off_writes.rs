@@ -214,3 +214,17 @@ fn a_successor_learns_from_an_earlier_witness_that_a_volume_is_deleted() {
     rig.take_earlier_delta(witness, EPOCH.at(1));
     assert!(saved_fences::is_deleted(&rig.it.cx(), OBJECT.volume));
 }
+
+/// The write never reached the third copy. The witness finds it damaged on both others, and yet lets the
+/// group go on with it, so its marker later displaces that copy's block.
+#[test]
+#[should_panic(expected = "a saved block is lost")]
+fn known_bug_an_unsaved_write_that_rots_on_two_copies_destroys_the_block_beneath() {
+    let (mut witness, mut old_copy) = (Rig::named(), Rig::copy());
+    old_copy.recount(&[B, C], &[W]);
+    for rig in [&mut witness, &mut old_copy] {
+        (rig.source, rig.rotten) = ([(0, BEFORE.at(7))].into(), Some(BEFORE.at(7)));
+        rig.follow(EPOCH, in_the_background());
+    }
+    assert!(witness.ack.owes_delta || old_copy.block(0) == zeroed(BASE), "a saved block is lost");
+}

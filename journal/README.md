@@ -151,6 +151,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A format changed, and its version did not](bug-format-changes-under-its-version.md)
 - [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
 - [A founding that failed made every rebuild doubtful](bug-founding-leaves-a-hole.md)
+- [A drive that appeared after its server had started was never opened](bug-late-drive-is-never-opened.md)
+- [A full drive kept nothing beneath its unsaved writes](bug-full-drive-keeps-nothing.md)
 - [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
@@ -208,6 +210,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [One server had to supply too much of another's rebuild](bug-one-server-supplies-too-much.md)
 - [One wrong read ended the journal](bug-one-wrong-read-ends-the-journal.md)
 - [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
+- [An overruled drive was forgotten, and erased its newer copy](bug-overruled-drive-is-forgotten.md)
+- [Giving up a drive's newer writes erased the last good copy of an older block](bug-discard-erases-the-last-copy.md)
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)

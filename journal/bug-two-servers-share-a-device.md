@@ -31,8 +31,14 @@ was paused after it had found no mark took the drive without looking again. Both
 starts 10 s late. A drive that takes over 5 s for every read serves nothing.
 
 **What remains.** A write can be held up for longer than the lease, as below. Two
-servers that start together on a new, empty device can both write for a second before they stop. An owner that cannot read its mark goes
+servers that start together on a new, empty device can both write for a second before they stop. An owner that can read all but its mark goes
 on. Two servers under one name count as one owner. None of this has run on a real shared device.
+
+## An owner that could not reach the device
+
+A failed reading of the mark renewed the lease, so that one bad sector would not cost the drive. So an owner whose cable was pulled kept its lease for ever. If the drive was then given to another server and the
+cable put back, it wrote for up to a second before it next read the mark. Now a failed reading renews nothing while the drive's other requests fail too, and its probes make sure that there are some.
+`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. The cost is that a drive whose mark is a bad sector needs a restart after its path has been down for 5 s.
 
 ## A write that is held up
 
@@ -59,6 +65,19 @@ some time. Let the delay in history 2 be longer than that, and B writes there to
 
 To refuse the situation beforehand does not do either. An exclusive open is known only to one machine's kernel: we make one, and it keeps out a second server on the same machine and path.
 A reservation in the device is exact, since B can have the device reject A's writes. But a virtual or networked disk need not offer one, so there the two histories remain.
+
+### What such a write can do
+
+We looked for a way to make it harmless instead, and went through what can be in flight. This is by reading.
+
+| What lands late | What the new owner makes of it |
+|---|---|
+| Data, an index node, a page, or a discard | Whatever points there holds another checksum, so it is damage, and is repaired from another copy. |
+| A journal block | It names the old owner's session, so it is a gap. |
+| A superblock | The next checkpoints supersede it. A start before them may believe it, and then finds an older count of starts, so the drive is an old image. |
+| The mark | It stops. |
+
+Each is what a drive does that misdirects writes or returns as an old image, which promises D1 and D2 cover. So saved data is lost only if the same befalls its other copies, in their own racks, before it is repaired.
 
 ### An attempt that we withdrew
 

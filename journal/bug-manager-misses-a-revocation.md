@@ -15,6 +15,9 @@ each of the others once.
 
 We thought of letting servers tell managers too. But then a revoked server could have a manager that had missed that revoke everybody else, for ever.
 
+**The review** broke it with the story `held-requests`. A thief sent `map rebuild` but for its last byte, and that after the revocation had returned. Such a call needs
+no map, so only the door had judged it. The door now judges again once it has the whole request, which covers a credential that has run out too.
+
 **What is left.** A manager that reaches neither an etcd nor a manager that knows of it cannot learn of it, until a rebuild of the map has read the drives.
 
 **The cost.** Each probe between managers is one request longer, and carries the whole list, at 19 bytes for a serial. A batch of new volumes waits for one more read of etcd.
@@ -22,4 +25,4 @@ A manager that starts without a current map, while another manager's machine is 
 
 **Tests.** `map_rebuild::a_manager_that_catches_up_refuses_the_waiting_calls_of_a_revoked_credential` catches the planted bugs `waiting-call-outlives-its-credential`
 and `revoked-caller-creates`. `security::credentials::a_manager_that_was_down_during_a_revocation_learns_of_it_without_etcd`, on real processes, catches
-`managers-share-no-revocations` and `starting-manager-asks-nobody`.
+`managers-share-no-revocations` and `starting-manager-asks-nobody`. Beside it, `a_request_whose_body_is_held_back…` catches `held-request-outlives-its-credential`.

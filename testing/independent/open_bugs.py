@@ -5,5 +5,4 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 
 OPEN_BUGS = {
     "early-destination": "a destination with `-incoming defer` that started before its source gets EIO (G8)",
-    "held-requests": "a rebuild of the map is obeyed if its request began before a revocation (T5)",
 }

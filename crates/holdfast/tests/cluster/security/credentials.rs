@@ -1,7 +1,8 @@
 //! Credentials through their lives: roles, expiry, rotation and revocation.
 
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -140,6 +141,31 @@ fn a_manager_that_was_down_during_a_revocation_learns_of_it_without_etcd() -> Re
     cluster.start(&["manager2"])?;
     soon("the thief's end", || Ok((!is_let_in()?).then_some(())))?;
     cluster.start(&cluster.out_of_action())?;
+    cluster.finish()
+}
+
+/// This call needs no map, so nothing but the door stands in its way.
+#[test]
+fn a_request_whose_body_is_held_back_does_not_outlive_its_credential() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("credential issue admin stolen")?;
+    let mut thief = Command::new("curl");
+    thief.args(["--silent", "--verbose", "--noproxy", "*", "--insecure", "--request", "POST"]);
+    thief.args(["--upload-file", "-", "--header", "content-type: application/json", "--cert"]);
+    thief.arg(cluster.dir().join("credentials/admin-stolen.pem"));
+    thief.arg(format!("https://{}/v1/map/rebuild", cluster.process("manager1")?.addresses[1]));
+    thief.args(["--expect100-timeout", "60"]);
+    let mut thief =
+        thief.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let mut diary = BufReader::new(thief.stderr.take().expect("it is piped")).lines();
+    assert!(diary.any(|line| line.is_ok_and(|it| it.contains("100 Continue"))), "he is not let in");
+
+    cluster.run("credential revoke admin-stolen")?;
+    let remembered = cluster.dir().join("state/manager-0.revoked");
+    soon("that manager to hear", || Ok((!fs::read(&remembered)?.is_empty()).then_some(())))?;
+    thief.stdin.take().expect("it is piped").write_all(b"{}")?;
+    let answer = String::from_utf8(thief.wait_with_output()?.stdout)?;
+    assert!(answer.contains("revoked"), "{answer}");
     cluster.finish()
 }
 

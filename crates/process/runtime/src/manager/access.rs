@@ -175,12 +175,18 @@ pub(super) async fn guard(
     let Ok(body) = to_bytes(body, LARGEST_BYTES).await else {
         return failure(ErrorKind::Invalid.because("the request's body is too long, or cut short"));
     };
-    let seen = head.headers.get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    // A thief can hold back the body's last byte until his credential has ended.
+    let request = Request::from_parts(head, body.clone().into());
+    if let Err(error) = access.admit(&request) {
+        return ([(CONNECTION, "close")], failure(error)).into_response();
+    }
+    let seen =
+        request.headers().get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
     let seen = seen.map(|revision| format!(" as of revision {revision}")).unwrap_or_default();
     let what = format!("{what}{seen} {}", String::from_utf8_lossy(&body));
     let outcome = "no answer was given, so it may or may not have taken effect".to_owned();
     let mut change = Change { access, who, what, outcome };
-    let response = next.run(Request::from_parts(head, body.into())).await;
+    let response = next.run(request).await;
     change.outcome = match response.extensions().get::<api::Error>() {
         Some(error) => format!("failed: {error}"),
         None if response.status().is_success() => "done".to_owned(),

@@ -45,4 +45,7 @@ An operator may trust it in that case, and only then.
 
 **The cost.** A witness's store holds overwritten blocks a moment longer. A widening or a witness's catch-up ends up to one heartbeat later. The wire protocol changed.
 
+**The review** looked for a stale block beneath pulled blocks, stretches, repairs and abandoned attempts, and found none. It found the changed tests as strict as before. A witness that took
+its writes back did not look at what it had uncovered, and so could forget a marker. It now does.
+
 **What is left.** A history remembers where its last four epochs ended. A witness that is named again, or is the successor, after more epochs than that cannot tell that its write was cut off.

@@ -31,5 +31,8 @@ the bug, and has given way to the test of the first row above. The other rows' t
 
 **The cost.** On a drive that is all but full, the room of a group's last overwrites comes back up to a heartbeat later. A stalled group keeps that room until it serves again, and can delay another's `ENOSPC` by 4 s.
 
+**A bug that this fix caused.** A successor took the whole of a delta for unsettled, because a standby's `settled` does not rise. On a drive without room for all those blocks twice it then waited for ever.
+A review found that. It is now told how much of the delta is saved (`successor-holds-the-delta-twice`).
+
 **What is left.** A checkpoint saves tails in free rows of metadata, and still settles one for which there are too few (`known_bug_a_drive_without_free_rows…`). About a thousand rows are always free, and a large drive
 has 262,144, of which each volume in each of its groups takes one. Refusing writes instead would need rows set aside for every group's whole window.

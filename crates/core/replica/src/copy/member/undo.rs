@@ -11,6 +11,7 @@ use holdfast_block::Version;
 use holdfast_store::{Refusal, Unsettled};
 use holdfast_wire::peer::Delta;
 
+use super::damage::Damage;
 use super::history::History;
 use crate::context::{Context, Rare};
 use crate::copy::metadata;
@@ -39,12 +40,14 @@ pub fn reach(cx: &Context, delta: Delta) -> Version {
 /// begin after them, and they would then be settled along with the writes that follow.
 ///
 /// This must follow [`History::begin_sync`], after which the drive no longer claims to hold them.
-pub fn take_back_cut_off_writes(cx: &mut Context, history: &History) {
+pub fn take_back_cut_off_writes(cx: &mut Context, history: &History, damage: &mut Damage) {
     let is_current = |it: &Delta| it.epoch.config >= cx.route.record.history_from;
     if let Some(delta) = history.delta.filter(|it| is_current(it) && it.intact_through.is_some()) {
         let (group, after) = (cx.group(), reach(cx, delta).max(whole_through(cx, history)));
-        if cx.local.store.take_back_all(group, after) {
+        for (object, blocks) in cx.local.store.take_back_all(group, after) {
             cx.count(Rare::TailGivenUp);
+            // Nothing has read those blocks since they were covered.
+            damage.suspect(object, blocks);
         }
     }
 }

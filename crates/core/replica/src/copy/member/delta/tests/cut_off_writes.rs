@@ -228,3 +228,17 @@ fn known_bug_an_unsaved_write_that_rots_on_two_copies_destroys_the_block_beneath
     }
     assert!(witness.ack.owes_delta || old_copy.block(0) == zeroed(BASE), "a saved block is lost");
 }
+
+/// The write had made it forget that damage.
+#[test]
+fn a_witness_that_uncovers_a_marker_knows_of_its_damage_again() {
+    let mut rig = Rig::standby();
+    rig.append(Operation::Set { object: OBJECT, blocks: vec![(2, Content::Lost)] }, BEFORE.at(7));
+    rig.write(2, EPOCH.at(1));
+    rig.member.damage = Default::default();
+    let follow = in_the_background();
+    let lineage = follow.lineage.clone().extended_to(EPOCH.at(1));
+    rig.oldest_listing = Some(Version::MAX);
+    rig.follow(Epoch { round: 2, ..EPOCH }, Follow { lineage, ..follow });
+    assert!(rig.block(2).content == Content::Lost && !rig.member.damage.is_empty());
+}

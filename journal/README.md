@@ -102,6 +102,7 @@ Those commands are now in `holdfast-lab`.
 - [A hostile review](review.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
+- [A hostile review of the package](review-package.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
 - [On many machines](many-machines.md)

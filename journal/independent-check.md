@@ -483,3 +483,43 @@ The check's patience was left as it is.
 - Of the README's known issues, only `early-destination` has a story. So the others were not reached, and that includes the one that breaks L4 and L6.
 - Of the new stories, only `rotten-tail`, `flatten-called-off`, `unsaved-detach` and `full-drives-are-named` have been seen to fail on a bug. None has been tried against planted bugs.
 - D10 still has no check from outside.
+
+## The eighth check
+
+An eighth person, who wrote none of the fixes, checked against the same list. They read the documents, the check itself, the package, and the code that starts a server or judges a caller.
+Every node was its own process, on a 32-core machine with a load average of 65 to 150.
+
+### Before the fixes, on `9cd4036a`
+
+| What was run | Runs | Failed |
+|---|--:|---|
+| Every story, seed 31001 | 183 | 1: `early-destination`, a known issue |
+| Stories at random for 90 s, seeds 31101 to 31116, with 1,730,096 requests | 16 | 0 |
+
+So the check as it was found nothing new. It had always started each process with the right settings and with all its drives in place. Three of the new stories do not, or cheat in another way, and each found a bug.
+
+| Story | Row | What happened |
+|---|---|---|
+| `late-drives` | L1 | A drive that appeared after its server had started [was never opened](bug-late-drive-is-never-opened.md). With every drive late, no group served until the servers were restarted. |
+| `wrong-key` | G8, C10 | A process with a mistyped checksum key [was let in](bug-wrong-key.md). |
+| `held-requests` | T5 | After [the fix for revocations](bug-manager-misses-a-revocation.md), a thief who held back a request's last byte could still order a rebuild of the map. |
+
+All three are mended. [The review of the package](review-package.md) found a fourth. These new stories found nothing, on commits up to `117ce642`:
+
+| Story | What it tries | Runs |
+|---|---|--:|
+| `cut-off-medley`, and the same on full drives | Writes are cut off among snapshots, merges, rollbacks, clones and drains, and then two drives are destroyed | 40 |
+| `cut-offs-in-turn` | Writes are cut off up to five times, on any drives, and then two racks are destroyed | 21 |
+| `failovers-without-managers` | Managers die or freeze together with servers | 9 |
+| `racks-die-in-a-move` | Two racks are destroyed during drains and growth, which checks L9 as it is worded | 8 |
+| `drives-change-racks`, `servers-change-places` | Drives, addresses and racks are shuffled while the power is off | 18 |
+| `every-operation` | Six weak credentials try every operation of the API, in eight spellings | 1 |
+| `snapshots-of-large-trims` | A snapshot has all of a trim or none, which the judge cannot tell | 2 |
+| `largest-volume` | Blocks all over 256 TiB | 1 |
+| `straddled-sectors` | D10. The partition is real, but the size of sector is feigned. | 1 |
+| `sparse-flattening` | [A slow flattening](#slow-flattenings) does end. It took 127 s, with 30 ms for each request to a drive. | 1 |
+| `--drive-kind file` | Seven stories on real files, by io_uring, with kills for cuts | 1 |
+
+The medley's first version passed 44 runs, and was nearly worthless: it missed the planted bug `write-replaces-what-lies-beneath` in 3 runs of 3. It now destroys the very drives that share a group with the dark
+one, and caught that bug in 2 runs of 6. Only runs of that version are counted above. The first version also missed `checkpoint-forgets-tails`, which was not tried again, and `cut-offs-in-turn` missed
+`stale-block-is-kept-beneath`, each in 3 runs of 3. So these stories say little about those two rules.

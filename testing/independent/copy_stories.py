@@ -440,6 +440,37 @@ def storm_and_map(w):
 
 
 @story
+def failovers_without_managers(w):
+    """Managers die, freeze or restart just as servers do. Any one manager can replace a server, and any two can replace two."""
+    cluster = w.cluster
+
+    def fail(name, is_frozen):
+        w.dwell(0.3)
+        cluster.signal(SIGSTOP if is_frozen else SIGKILL, name)
+
+    with extra_volume(w, w.new_name("cold"), 32 * MIB, queues=1, slowness=5) as guest:
+        fill(w, guest)
+        for _ in range(3):
+            count = w.random.randint(1, 2)
+            servers = [any_server(w, rack) for rack in shuffled(w, cluster.racks)[:count]]
+            managers = shuffled(w, cluster.named("manager"))[: 3 - count]
+            for thread in [w.spawn(fail, name, w.chance()) for name in servers + managers]:
+                thread.join()
+            w.expect_service(f"without {servers + managers}")
+            w.cut(*servers, *managers)
+            if w.chance(0.3):  # Those that missed the failovers return first, with the map gone.
+                w.cut_site()
+                erase_etcd(w)
+                cluster.start(*cluster.named("etcd"), *servers, *managers)
+                cluster.run("map", "rebuild", "--yes")
+                cluster.start()
+                insist_on_rebuild(w)
+            cluster.start()
+            cluster.wait_healthy()
+            cluster.must("wait", "control-plane", "--timeout", f"{PATIENCE}s")
+
+
+@story
 def checked_cut(w):
     """`drive check` passes after any power cut. Two servers of one rack may then exchange a drive."""
     cluster = w.cluster

@@ -211,6 +211,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
 - [An overruled drive was forgotten, and erased its newer copy](bug-overruled-drive-is-forgotten.md)
 - [Giving up a drive's newer writes erased the last good copy of an older block](bug-discard-erases-the-last-copy.md)
+- [A merge made a block lost for good while a drive that had been let go still had it](bug-merge-moves-a-marker-too-soon.md)
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)

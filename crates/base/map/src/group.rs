@@ -78,7 +78,7 @@ pub struct GroupRecord {
     /// have returned with saved writes which the group lacks.
     pub overruled: Vec<Overruled>,
     /// The last few drives that were away when they were taken off the record, and may still have their
-    /// copies. A move back to one of those may read nothing.
+    /// copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
     pub let_go: Vec<DriveId>,
 }
 
@@ -219,6 +219,12 @@ impl GroupRecord {
     /// A merge removes objects without a trace, so an old copy could not learn of it from a witness.
     pub fn may_merge(&self) -> bool {
         self.witnesses.is_empty() || self.has_no_old_copy
+    }
+
+    /// Whether some copy that is not counted may have a block which the counted ones have lost. Its marker
+    /// must then not be copied, since no drive could prove the block by the copy's version.
+    pub fn may_have_old_copies(&self) -> bool {
+        self.counted().count() < self.members.len() || !self.let_go.is_empty()
     }
 
     /// The accepted loss, if there has been one since the volume was created.

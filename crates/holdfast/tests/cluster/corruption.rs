@@ -370,6 +370,43 @@ fn a_drive_that_was_let_go_while_dark_brings_back_a_block_that_was_lost_meanwhil
     scene.cluster.finish()
 }
 
+/// A marker that has been moved has a version by which no drive could prove its block.
+#[test]
+fn a_merge_waits_for_a_drive_that_was_let_go_and_may_have_a_lost_block() -> Result<()> {
+    const LOST: usize = 5 * MIB;
+    let options = vec!["--rebuild-grace=2s".to_owned()];
+    let mut scene = Scene::on(Cluster::up(Spec { servers_per_rack: 2, options, ..files() })?)?;
+    scene.cluster.run("snapshot create precious@old")?;
+    scene.data = noise(2, SIZE);
+    save(&mut scene.disk, &scene.data)?;
+    let mut dark = 0;
+    while !scene.holds(dark, LOST)? {
+        dark += 1;
+    }
+    let name = format!("server{}", dark + 1);
+    scene.cluster.kill(&[&name])?;
+    eventually("the drive to be let go", || {
+        let drives = scene.cluster.status()?.drives;
+        Ok(drives.iter().all(|it| it.server != name || it.groups == 0).then_some(()))
+    })?;
+    for drive in (0..6).filter(|&drive| drive != dark) {
+        scene.corrupt_if_held(drive, &[LOST])?;
+    }
+    scene.cluster.run("snapshot delete precious@old")?;
+    scene.await_problem(&["a drive that is away may have it"])?;
+    eventually("the merge to pause or to end", || {
+        let has_paused =
+            scene.cluster.status()?.problems.iter().any(|it| it.what.contains("has paused"));
+        let has_ended = json(&scene.cluster, "volume show precious")?["merging"] == false;
+        Ok((has_paused || has_ended).then_some(()))
+    })?;
+    scene.cluster.start(&[&name])?;
+    await_merge(&scene.cluster, "precious")?;
+    scene.cluster.wait_healthy()?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
 /// Two drives are replaced, and the survivor has rotted. One of the two is then put back. It has a last
 /// write that the survivor lacks, and the only good copy of an older block.
 #[test]

@@ -145,6 +145,6 @@ fn is_not_serving(view: View, group: &GroupRecord) -> bool {
 fn awaits_a_drive(view: View, group: &GroupRecord) -> bool {
     let losses = view.bay(group.primary).map_or(&[][..], |bay| &bay.losses);
     losses.iter().any(|loss| loss.group == group.id)
-        && (group.counted().count() < group.members.len()
+        && (group.may_have_old_copies()
             || view.copy_report(group, group.primary).is_some_and(|it| !it.needs.is_empty()))
 }

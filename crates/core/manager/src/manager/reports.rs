@@ -108,7 +108,10 @@ impl Manager {
                 orders.layer_tasks.extend(self.layer_tasks_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));
-            if stalled || is_noted || !summary.is_regular {
+            let has_let_go = |group: &GroupRecord| !group.let_go.is_empty();
+            let may_wait =
+                copy.is_damaged && self.map.groups.get(&copy.group).is_some_and(has_let_go);
+            if stalled || is_noted || may_wait || !summary.is_regular {
                 self.upkeep.review(copy.group);
             }
         }

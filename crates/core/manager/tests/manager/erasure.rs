@@ -341,6 +341,32 @@ fn a_drive_that_was_let_go_while_dark_is_taken_back_until_it_has_been_asked_for_
     assert!(world.groups()[group.0 as usize].member(drive).is_none());
 }
 
+/// Merges and flattenings wait at a lost block for as long as the record names such a drive.
+#[test]
+fn a_drive_that_was_let_go_is_waited_for_at_a_lost_block_only_while_it_may_have_it() {
+    for is_removed in [true, false] {
+        let (mut world, drive, group) = let_go_while_dark();
+        let is_awaited = |world: &World| world.groups()[group.0 as usize].may_have_old_copies();
+        if !is_removed {
+            world.servers[0].up = true;
+            world.run(5);
+            assert!(world.servers[0].bays[0].kept.is_empty());
+        }
+        let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+        for server in servers_counted_in(&world, group) {
+            world.servers[server].bays[0].losses.push(Loss { group, volume, block: 3 });
+        }
+        world.run(3);
+        if is_removed {
+            assert!(is_awaited(&world));
+            let place = Place { kind: PlaceKind::Drive, name: drive.to_string() };
+            world.call(0, Request::Remove { place }).unwrap();
+            world.run(3);
+        }
+        assert!(!is_awaited(&world), "a merge would wait for ever");
+    }
+}
+
 /// With half of the servers dark no member is added, so the drive cannot be taken back yet.
 #[test]
 fn nobody_is_told_to_overwrite_a_block_that_a_drive_which_was_let_go_may_have() {

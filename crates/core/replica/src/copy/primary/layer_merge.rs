@@ -240,9 +240,8 @@ impl LayerMerger {
                     (self.step, self.slot) = (Step::AwaitingDrive, None);
                     return;
                 }
-                // A member that is away may have the block. Its return ends the epoch, and this wait.
-                let record = &cx.route.record;
-                let is_final = lost.is_empty() || record.counted().count() == record.members.len();
+                // A drive that is away may have the block. Its return ends the epoch, and this wait.
+                let is_final = lost.is_empty() || !cx.route.record.may_have_old_copies();
                 let present = (0..).zip(blocks).filter(|(_, block)| *block != Block::ABSENT);
                 self.step = match is_final {
                     true => Step::Copying(

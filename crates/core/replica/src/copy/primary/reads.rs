@@ -284,7 +284,7 @@ impl Reads {
                 // As for a merge: a copy of the marker has a version that no drive could prove a block by.
                 let record = &cx.route.record;
                 let is_final = damage.needs(record).is_empty()
-                    && record.counted().count() == record.members.len()
+                    && !record.may_have_old_copies()
                     && !judges.sequencer.is_read_only();
                 let asked = (cx.group(), read.read.extent, &read.read.below);
                 Box::new(cx.shared.permits.attest(asked, &blocks, is_final))

@@ -1,0 +1,18 @@
+# A merge made a block lost for good while a drive that had been let go still had it
+
+**How it showed.** By reading, and then with real processes. A drive is dark, and its copy is rebuilt elsewhere. The three copies lose a block, and a snapshot is deleted. `status` says to bring the drive back, since it
+may have the block. It does have it. But the block still reads as an error, and the drive is then erased.
+
+**The cause.** The merge had moved the marker down a layer, where it got a new version. No drive can prove a block by that. Merges wait for the drives that the record lists, but
+[one that has been let go](bug-let-go-drive-erases-the-last-copy.md) is not listed. A flattening copied such a marker into its clone for the same reason. Both read every block, so they are likely to be the first to meet the damage.
+
+**The fix.** The record already noted such drives, for the advice of `status`. Merges and flattenings now wait for those too. Managers used to bring that note up to date only with another change, and now also do so
+while a block is lost, so the wait ends when the drive has been asked, replaced or removed.
+
+The note also makes a move back to such a drive wait for a verification. A change of standbys during the move used to drop it, and no longer does. That has no test of its own.
+
+**Tests.** `a_merge_waits_for_a_drive_that_was_let_go_and_may_have_a_lost_block` failed before the fix, and catches the planted bug `let-go-drive-is-not-waited-for`. `let-go-drive-is-waited-for-in-vain` is the wait that never ends.
+
+**The cost.** A group with a lost block merges nothing more while such a drive is dark, and `status` says so. The first damage after a drive has been released costs its group one change of its record. No format changed.
+
+**Its limits.** A record notes the last six such drives. One that was taken for failed or replaced is not waited for.

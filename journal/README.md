@@ -100,6 +100,7 @@ Those commands are now in `holdfast-lab`.
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
+- [A hostile review of copies, markers and erasure](review-copies.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
 - [On many machines](many-machines.md)

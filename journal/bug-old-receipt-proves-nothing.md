@@ -31,3 +31,6 @@ reads a group's snapshots no longer keeps a receipt that nothing would renew. Th
 the one that matters. Each volume's fence could keep the first break after its gateway's last stream. That takes a receipt for each volume, and a saved write for each stream that reopens after a power cut. We have not built it.
 
 A receipt that outlived its streams was found by seed 185 of `migrations`: a gateway that a guest had migrated away from, and later back to, was refused for ever (`receipt-outlives-its-streams`).
+
+Two smaller designs would not end it either. Forgetting first those breaks that no fence points to still fails once 24 gateways have each died after another break. And looking for the receipt's write among the volume's
+blocks fails once a merge has moved it. The full design adds a write to every stream's return from a power cut, to save one restart of a gateway that has been cut off through 24 of them, so we have again left it.

@@ -17,3 +17,5 @@ copies which were left alone are kept.
 
 **The cost.** A group that has had some twenty decisions, and whose dead drives were never removed, needs one more command before the next. A witness that returns with an unsaved last write now needs
 `accept-loss --discard-newer`, as a copy does. No format changed.
+
+**The review**, by reading, found that the refusal could advise removing a drive that is back with newer writes, which is mended. One group's refusal also ends a command for many, which must then name the others.

@@ -162,7 +162,8 @@ fn overrule(
     if next.overrule(&drives, went_on_from) {
         return Ok(());
     }
-    let oldest = next.overruled.iter().take(drives.len()).map(|it| it.drive.to_string());
+    let spare = next.overruled.iter().filter(|it| !view.is_left_alone(next.id, it.drive));
+    let oldest = spare.take(drives.len()).map(|it| it.drive.to_string());
     Err(ErrorKind::Conflict.because(format!(
         "{} has gone on without {} drives that may return with newer writes, and can keep track of \
          no more. Give some up with `holdfast remove`, and try again. The oldest: {}",

@@ -101,6 +101,8 @@ Those commands are now in `holdfast-lab`.
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
+- [A hostile review of what keeps tenants apart](review-tenants.md)
+- [A hostile review of the store and of drives](review-store.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
 - [On many machines](many-machines.md)
@@ -182,6 +184,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
+- [A survivor waited for every manager](bug-survivor-waits-for-every-manager.md)
 - [The survivor of two drives waited for an operator](bug-survivor-of-two-is-held.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
@@ -253,6 +256,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Strangers grew a gateway by a gigabyte](bug-strangers-swell-a-gateway.md)
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
 - [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
+- [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
+- [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)

@@ -25,7 +25,7 @@ pub fn unconfirmed(percent_heard: u128) -> Problem {
 pub fn no_write_quorum() -> Problem {
     let what = "So few drives are running that the others could later confirm a map from before now. \
                 No volume can be changed, no gateway can start, no copy is rebuilt, and no group goes \
-                on from a single copy.";
+                on from a single copy or after an accepted loss.";
     waits_for_drives(what.to_owned())
 }
 
@@ -51,8 +51,8 @@ pub fn unsurveyed(drives: &[DriveId]) -> Option<Problem> {
 pub fn held_back(groups: &[&GroupId]) -> Problem {
     waits_for_drives(format!(
         "The last running copy of {} may not serve. The other copies have been silent since this \
-         manager read the map, or another manager is silent or has restarted. So they may know of a \
-         newer one.",
+         manager read the map, or the other managers are silent or have restarted. So they may know \
+         of a newer one.",
         some("group", groups)
     ))
 }

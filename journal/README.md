@@ -222,6 +222,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
 - [A rebuild could put a part of the map to use](bug-rebuild-finishes-a-part.md)
 - [A rebuild undid commands that succeeded meanwhile under another etcd](bug-rebuild-undoes-the-other-etcds-commands.md)
+- [A rebuild trusted a record that had never served](bug-rebuild-trusts-a-drop-that-never-served.md)
 - [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
 - [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)

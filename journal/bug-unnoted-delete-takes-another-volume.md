@@ -17,3 +17,5 @@ until a later gap joins it.
 
 **Tests.** In `forks::`, `a_delete_that_few_drives_know_of_takes_no_volume_from_the_map_that_replaces_its_own` and `a_gap_covers_no_other_delete_and_no_id_that_the_drives_have_yet_to_note`. The planted bugs are
 `purge-is-sent-unnoted`, `gap-covers-an-unnoted-delete` and `gap-covers-an-unnoted-id`.
+
+**The review,** by reading, tried restarts of managers and full drives, and found nothing.

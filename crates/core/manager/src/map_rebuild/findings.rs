@@ -66,7 +66,9 @@ impl Recovered {
         for id in &self.doubtful {
             // Any absent drive may hold a group of which no copy was found.
             let drives = match self.found.groups.get(id) {
-                Some(group) => group.route.record.awaited().collect(),
+                Some(group) => {
+                    group.route.record.awaited().chain(group.left_behind.iter().copied()).collect()
+                }
                 None => Vec::from_iter(silent.iter().copied()),
             };
             for drive in drives.into_iter().filter(|drive| !self.heard.contains(drive)) {

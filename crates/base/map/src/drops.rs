@@ -46,7 +46,10 @@ impl GroupRecord {
         dropped.extend(earlier.map(|it| it.drive).filter(|&it| it != drive && !self.awaits(it)));
         // Nor may the dropped one have heard of those that have joined.
         let old = previous.present_terms().filter(|term| term.since <= self.served_in);
-        let kept = Vec::from_iter(old.map(|term| term.drive).filter(|&it| self.awaits(it)));
+        // A dropped member may still take a witness for a mere standby, which would be no rival.
+        let is_a_standby = previous.member(drive).is_none();
+        let stays = |&it: &DriveId| self.counts(it) || (is_a_standby && self.awaits(it));
+        let kept = Vec::from_iter(old.map(|term| term.drive).filter(stays));
         self.unannounced |= dropped.len() > 1 || !self.suffices(&kept);
         self.last_drop = (!self.unannounced).then_some(Dropped { drive, since: self.config });
         self

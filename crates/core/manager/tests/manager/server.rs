@@ -23,6 +23,8 @@ pub struct Server {
     /// What was sealed when each of them was.
     pub merged_under: BTreeSet<holdfast_block::LayerId>,
     pub scrub_round: u64,
+    /// The groups for which it has been given a lease.
+    pub leases: BTreeSet<GroupId>,
     /// Who has sent each drop, by its group, drive and config. `None` stands for a read quorum.
     endorsements: BTreeMap<(GroupId, DriveId, u32), BTreeSet<Option<usize>>>,
 }
@@ -136,6 +138,7 @@ impl Server {
             merges: BTreeSet::new(),
             merged_under: BTreeSet::new(),
             scrub_round: 0,
+            leases: BTreeSet::new(),
             endorsements: BTreeMap::new(),
         }
     }
@@ -224,6 +227,10 @@ impl Server {
                 orders.routes
             }
             FromManager::Inquiry(_) => return None,
+            FromManager::Lease { request, .. } => {
+                self.leases.insert(request.group);
+                return None;
+            }
             other => panic!("{other:?} is for a lane"),
         };
         for route in routes {

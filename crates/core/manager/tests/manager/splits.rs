@@ -4,15 +4,16 @@ use std::ops::Range;
 
 use holdfast_block::DriveId;
 use holdfast_manager::api::{MapRebuildState, Request};
-use holdfast_map::{Endpoint, GroupRecord, Proposal};
-use holdfast_wire::control::{CopyState, Stall, ToManager};
+use holdfast_map::{Endpoint, GroupRecord, Member, Proposal, RackId};
+use holdfast_wire::control::{CopyState, LeaseRequest, Stall, ToManager};
 
 use crate::announcements::{gone_on_alone, with_survivors_that_go_on};
 use crate::etcd::Etcd;
 use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::old_maps::{restart_managers, set_up};
-use crate::world::{GRACE_S, ManagerNode, World, assert_says};
+use crate::volumes::{attach, start};
+use crate::world::{GRACE_S, ManagerNode, World, assert_says, create};
 
 /// The last manager has an etcd of its own, and reaches only the servers from `first` on.
 fn fork(world: &mut World, first: usize, servers: usize) {
@@ -116,6 +117,29 @@ fn split_with_one_manager_on_this_side() -> (World, Vec<GroupRecord>, Vec<GroupR
     assert!(theirs.iter().any(|it| it.counted().all(|it| server(it) >= 4) && !is_held(&world, it)));
     run_only(&mut world, 0..4);
     (world, before, theirs)
+}
+
+/// The volume's old gateway is in the smaller part, and reads from any survivor there that has a lease.
+#[test]
+#[should_panic(expected = "the old gateway reads stale data")]
+fn known_bug_a_survivor_beyond_a_split_answers_reads_of_a_volume_that_was_taken_by_force() {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    ["old", "new"].into_iter().for_each(|it| _ = start(&mut world, 0, it, 1));
+    world.volume(0, create("db", 1 << 30, 1));
+    world.volume(0, attach("old", false));
+    world.run(3);
+    let theirs = split(&mut world, 5, 6);
+    run_only(&mut world, 0..5);
+    world.volume(0, attach("new", true));
+
+    let left_behind = theirs.iter().find(|it| it.counts(drive(5)) && it.primary == drive(5));
+    let GroupRecord { id: group, config, .. } = *left_behind.unwrap();
+    assert!(!is_stalled(&world, &world.groups()[group.0 as usize]));
+    world.servers[5].up = true;
+    let request = LeaseRequest { drive: drive(5), group, config, nonce: 1 };
+    world.tell(2, Endpoint::Shard(world.servers[5].id), ToManager::AskLease(request));
+    world.run(1);
+    assert!(world.servers[5].leases.is_empty(), "the old gateway reads stale data");
 }
 
 /// A rack is dark, so each group waits for only two drives. The split parts those.
@@ -317,6 +341,52 @@ fn a_survivor_needs_no_third_manager_if_its_copies_went_one_after_another() {
     lose_manager(&mut world, 2);
     [second, witness].into_iter().for_each(|it| world.servers[server(it)].up = false);
     assert!(goes_on_alone(&mut world, survivor));
+}
+
+/// Only the other etcd has made the witness a member, so this side takes it for no rival to speak of.
+#[test]
+fn a_copy_and_a_witness_that_has_just_become_a_member_make_no_ordinary_failover() {
+    let (mut world, [survivor, second, witness]) = with_a_witness();
+    let (mut group, ours) = (world.groups().remove(0), world.etcd.clone());
+    let is_theirs = |it: &usize| [second, witness].map(server).contains(it);
+    group.config += 1;
+    group
+        .members
+        .push(Member::uncounted(witness, RackId::named(&world.servers[server(witness)].rack)));
+    world.put_group(&group);
+    world.managers[2].fork = Some(std::mem::replace(&mut world.etcd, ours));
+    world.managers[1].shares_the_fork = true;
+    for (number, node) in world.managers.iter_mut().enumerate() {
+        node.deaf_to = (0..10).filter(|it| is_theirs(it) == (number == 0)).collect();
+        node.is_walled_off = true;
+    }
+    world.run(4);
+    propose(&mut world, 2, &group, &[second], &[witness]);
+    world.run(1);
+    let theirs = world.managers[2].core.groups().next().unwrap().clone();
+    let have_gone_on = !theirs.awaits(survivor) && !is_held(&world, &theirs);
+
+    [second, witness].into_iter().for_each(|it| world.servers[server(it)].up = false);
+    assert!(goes_on_alone(&mut world, survivor));
+    assert!(!have_gone_on, "the group has gone on under both maps");
+}
+
+/// Such a group's copies are activated before the vote is closed, so its drops are not endorsed.
+#[test]
+fn a_new_group_does_not_first_serve_in_both_halves() {
+    let mut world = World::new(6, 6, 1);
+    world.script.primaries_say = Some(CopyState::Stalled(Stall::NeedsManager));
+    world.introduce_managers();
+    world.run(10);
+    let before = world.groups();
+    assert!(!before.is_empty() && before.iter().all(GroupRecord::is_new));
+    world.script.primaries_say = None;
+    (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    let theirs = split(&mut world, 3, 6);
+    run_only(&mut world, 0..3);
+    let have_both = |(a, b): (&GroupRecord, &GroupRecord)| !a.is_new() && !b.is_new();
+    assert!(world.groups().iter().any(|it| it.has_one_whole_copy() && !it.is_new()));
+    assert!(!world.groups().iter().zip(&theirs).any(have_both), "it has gone on under both maps");
 }
 
 /// The managers have restarted, so only the survivor's last write shows that the group has served.

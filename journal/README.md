@@ -182,6 +182,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
+- [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)
 - [A survivor waited for every manager](bug-survivor-waits-for-every-manager.md)
 - [The survivor of two drives waited for an operator](bug-survivor-of-two-is-held.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)

@@ -389,19 +389,21 @@ fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -
     if counted.len() == 1 && script.survivors_go_on && group.witnesses.is_empty() {
         let mut members = group.members.iter().map(|it| it.drive);
         let witnesses = vec![members.find(|&it| it != primary && working.contains(&it))?];
-        let (group, config) = (group.id, group.config);
-        return Some(Proposal { group, config, primary, counted, witnesses, close_vote: true });
+        let (group, config, close_vote) = (group.id, group.config, !group.is_new());
+        return Some(Proposal { group, config, primary, counted, witnesses, close_vote });
     }
     let differs =
         group.open_vote || primary != group.primary || !group.counted().eq(counted.iter().copied());
     let stalled = matches!(script.primaries_say, Some(CopyState::Stalled(_)));
+    // A new group's vote is closed only once all whom it waits for have been activated.
+    let close_vote = !group.is_new() || group.counted().all(|it| counted.contains(&it));
     (differs && counted.len() >= 2 && !stalled).then_some(Proposal {
         group: group.id,
         config: group.config,
         primary,
         counted,
         witnesses: Vec::new(),
-        close_vote: true,
+        close_vote,
     })
 }
 

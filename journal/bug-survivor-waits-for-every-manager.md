@@ -24,7 +24,8 @@ The wait comes before activation, so that a rebuild of the map does not take a f
 - The wire has one more request and one more order.
 
 **Tests.** `two_copies_that_fall_silent_with_a_manager_need_no_operator` was the known bug's, and the independent check's `two-racks-with-a-manager` shows it on real processes. The tests in `splits.rs` now count a record as held back while it is not endorsed, and their servers
-endorse as real ones do. `a_manager_that_has_restarted_on_this_side…` has a second manager in the other part, since one alone is now harmless. `peering/tests.rs` has the primary's side, and
+endorse as real ones do. `a_manager_that_has_restarted_on_this_side…` has a second manager in the other part, since one alone is now harmless.
+Three older planted bugs were hidden for the same reason, so their tests are now played with two managers there as well. `peering/tests.rs` has the primary's side, and
 `testing/model/tests/splits.rs` fails without any one rule. The planted bugs are `survivor-needs-every-manager`, `one-manager-endorses-a-drop`, `half-of-the-drives-endorse-a-drop` and `served-drop-is-endorsed-again`.
 
 ## What is left

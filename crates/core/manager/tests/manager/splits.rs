@@ -15,18 +15,19 @@ use crate::old_maps::{restart_managers, set_up};
 use crate::volumes::{attach, start};
 use crate::world::{GRACE_S, ManagerNode, World, assert_says, create};
 
-/// The last manager has an etcd of its own, and reaches only the servers from `first` on.
-fn fork(world: &mut World, first: usize, servers: usize) {
+/// The last one or two `managers` have an etcd of their own, and reach only the servers from `first` on.
+fn fork(world: &mut World, managers: usize, first: usize, servers: usize) {
     world.managers[2].fork = Some(world.etcd.clone());
-    world.managers[2].deaf_to = (0..first).collect();
-    world.managers[..2].iter_mut().for_each(|node| node.deaf_to = (first..servers).collect());
-    world.managers.iter_mut().for_each(|node| node.is_walled_off = true);
+    for (number, node) in world.managers.iter_mut().enumerate() {
+        (node.shares_the_fork, node.is_walled_off) = (number + managers >= 3, true);
+        node.deaf_to = if node.shares_the_fork { 0..first } else { first..servers }.collect();
+    }
 }
 
 /// Each part runs in turn, so that its servers take the others for dead. Gives the groups under the last
 /// manager's map.
-fn split(world: &mut World, first: usize, servers: usize) -> Vec<GroupRecord> {
-    fork(world, first, servers);
+fn split(world: &mut World, managers: usize, first: usize, servers: usize) -> Vec<GroupRecord> {
+    fork(world, managers, first, servers);
     run_only(world, first..servers);
     world.managers[2].core.groups().cloned().collect()
 }
@@ -59,7 +60,7 @@ fn no_group_goes_on_in_both_parts_whether_or_not_they_are_halves() {
     for first in [3, 4] {
         let mut world = with_survivors_that_go_on(6, 6, 1);
         let before = world.groups();
-        let theirs = split(&mut world, first, 6);
+        let theirs = split(&mut world, 1, first, 6);
         run_only(&mut world, 0..first);
         assert_that_none_has_parted(&world, &before, &theirs);
     }
@@ -82,7 +83,7 @@ fn a_rebuild_after_the_split_sets_aside_the_survivors_that_were_held_back() {
 #[test]
 fn a_rebuild_after_the_split_keeps_the_survivors_that_went_on() {
     let mut world = with_survivors_that_go_on(6, 6, 1);
-    split(&mut world, 4, 6);
+    split(&mut world, 1, 4, 6);
     run_only(&mut world, 0..4);
     let served = gone_on_alone(&world);
     assert!(!served.is_empty() && !served.iter().any(|it| is_held(&world, it)));
@@ -110,10 +111,7 @@ fn no_group_goes_on_in_both_parts_if_the_smaller_has_most_managers() {
 fn split_with_one_manager_on_this_side() -> (World, Vec<GroupRecord>, Vec<GroupRecord>) {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     let before = world.groups();
-    fork(&mut world, 4, 6);
-    (world.managers[1].deaf_to, world.managers[1].shares_the_fork) = ((0..4).collect(), true);
-    run_only(&mut world, 4..6);
-    let theirs = Vec::from_iter(world.managers[2].core.groups().cloned());
+    let theirs = split(&mut world, 2, 4, 6);
     assert!(theirs.iter().any(|it| it.counted().all(|it| server(it) >= 4) && !is_held(&world, it)));
     run_only(&mut world, 0..4);
     (world, before, theirs)
@@ -128,7 +126,7 @@ fn known_bug_a_survivor_beyond_a_split_answers_reads_of_a_volume_that_was_taken_
     world.volume(0, create("db", 1 << 30, 1));
     world.volume(0, attach("old", false));
     world.run(3);
-    let theirs = split(&mut world, 5, 6);
+    let theirs = split(&mut world, 1, 5, 6);
     run_only(&mut world, 0..5);
     world.volume(0, attach("new", true));
 
@@ -151,14 +149,30 @@ fn two_copies_do_not_each_go_on_without_the_other() {
     world.call(0, Request::ConfirmMap).unwrap();
     world.run(5);
     let before = world.groups();
-    let theirs = split(&mut world, 2, 4);
+    let theirs = split(&mut world, 1, 2, 4);
     run_only(&mut world, 0..2);
+    assert_that_none_has_parted(&world, &before, &theirs);
+}
+
+/// Most managers would endorse the one that the dropped copy returns to, and a read quorum the other.
+#[test]
+fn two_copies_do_not_each_go_on_if_the_smaller_part_has_most_managers() {
+    let mut world = with_survivors_that_go_on(7, 7, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    run_only(&mut world, 0..6);
+    let before = world.groups();
+    let theirs = split(&mut world, 2, 4, 7);
+    run_only(&mut world, 0..4);
     assert_that_none_has_parted(&world, &before, &theirs);
 }
 
 /// A dropped copy has returned. The other side counts it before it drops this side's, and so seems to keep two.
 #[test]
 fn a_copy_that_first_recruits_another_does_not_go_on_beside_its_rival() {
+    [1, 2].into_iter().for_each(recruit_before_dropping);
+}
+
+fn recruit_before_dropping(their_managers: usize) {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     world.call(0, Request::PauseBalancer { paused: true }).unwrap();
     run_only(&mut world, 0..5);
@@ -168,7 +182,7 @@ fn a_copy_that_first_recruits_another_does_not_go_on_beside_its_rival() {
     let is_hit = |it: &&GroupRecord| it.counts(drive(4)) && it.member(drive(5)).is_some();
     let group = before.iter().find(is_hit).unwrap();
     let ours = group.counted().find(|&it| it != drive(4)).unwrap();
-    fork(&mut world, 4, 6);
+    fork(&mut world, their_managers, 4, 6);
     propose(&mut world, 2, group, &[drive(4), drive(5), ours], &[]);
     run_only(&mut world, 4..6);
     let theirs = Vec::from_iter(world.managers[2].core.groups().cloned());
@@ -382,7 +396,7 @@ fn a_new_group_does_not_first_serve_in_both_halves() {
     assert!(!before.is_empty() && before.iter().all(GroupRecord::is_new));
     world.script.primaries_say = None;
     (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
-    let theirs = split(&mut world, 3, 6);
+    let theirs = split(&mut world, 1, 3, 6);
     run_only(&mut world, 0..3);
     let have_both = |(a, b): (&GroupRecord, &GroupRecord)| !a.is_new() && !b.is_new();
     assert!(world.groups().iter().any(|it| it.has_one_whole_copy() && !it.is_new()));
@@ -406,17 +420,17 @@ fn a_write_between_two_drops_spares_a_return_from_a_power_cut_the_operator() {
 }
 
 /// The first drop never reaches the second copy, which goes on with the first under the other etcd.
-fn drop_two_without_serving(do_managers_restart: bool) {
+fn drop_two_without_serving(their_managers: usize, do_managers_restart: bool) {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     let before = world.groups();
-    let theirs = split(&mut world, 4, 6);
+    let theirs = split(&mut world, their_managers, 4, 6);
     let is_theirs = |drive: &DriveId| drive.0 >= 4 * 256;
     let group = before.iter().find(|it| it.counted().filter(is_theirs).count() == 2).unwrap();
     let primary = group.counted().find(|it| !is_theirs(it)).unwrap();
     propose(&mut world, 0, group, &[primary, group.counted().find(is_theirs).unwrap()], &[]);
     run_only(&mut world, 0..4);
     if do_managers_restart {
-        for node in &mut world.managers[..2] {
+        for node in &mut world.managers[..3 - their_managers] {
             *node = ManagerNode::new(world.now);
         }
         world.run(10);
@@ -426,12 +440,12 @@ fn drop_two_without_serving(do_managers_restart: bool) {
 
 #[test]
 fn a_survivor_that_dropped_its_copies_one_by_one_waits_too() {
-    drop_two_without_serving(false);
+    [1, 2].into_iter().for_each(|it| drop_two_without_serving(it, false));
 }
 
 #[test]
 fn managers_that_restart_in_a_split_do_not_forget_that_a_drop_never_served() {
-    drop_two_without_serving(true);
+    [1, 2].into_iter().for_each(|it| drop_two_without_serving(it, true));
 }
 
 /// The silent one could have gone on only by an announcement, which the others would know of.

@@ -32,7 +32,7 @@ pub struct ManagerNode {
     pub cut_from_etcd: bool,
     /// An etcd of its own, which it uses in place of the world's.
     pub fork: Option<Etcd>,
-    /// It uses the last manager's instead.
+    /// It uses the last manager's.
     pub shares_the_fork: bool,
     /// Transactions take effect, but it is told that they failed.
     pub answers_lost: u32,

@@ -43,9 +43,11 @@ A manager now keeps such a proposal for those 100 ms, and looks again with each 
 
 **A test that the fix emptied.** In `a_lone_survivor_keeps_its_witness_however_full_that_is` the managers exchanged no testimonies, so its survivors were held back, and it missed its planted bug. They now do, and it asserts that the survivors serve.
 
-**A later review found two more ways to two histories,** by reading, and showed each at the managers.
+**A later review found three more ways to two histories,** by reading, and showed each at the managers.
 - A copy and a standby were no pair that could fail over. But the other etcd could make that standby a member, just as the network split, and then it was an ordinary failover there. Now a
   witness never counts among the drives that a group keeps when it drops a member, so that change is announced. The cost is an announcement when a group loses a second copy while it is being rebuilt onto
   its witness. The test is `a_copy_and_a_witness_that_has_just_become_a_member_make_no_ordinary_failover`, with the planted bug `witness-counts-as-kept`.
 - A group that had never served needed only a write quorum in order to start, whomever it had dropped, and either half is one. If it has dropped a drive it now needs a read quorum, so in exactly half
   of a cluster it waits three seconds for the casting vote. The test is `a_new_group_does_not_first_serve_in_both_halves`, with `new-group-serves-in-both-halves`.
+- When the split ended, the rivals' reports counted as their having been heard, although the same reports cast doubt on the map. A survivor that asked before etcd had settled that doubt was let go on.
+  Nothing now rules out a fork while a doubt is open. The test is `the_reports_that_end_a_split_do_not_release_a_survivor`, with `doubted-reports-release-a-survivor`.

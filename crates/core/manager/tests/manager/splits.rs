@@ -101,6 +101,28 @@ fn a_manager_that_has_restarted_on_this_side_does_not_release_a_survivor() {
     assert_that_none_has_parted(&world, &before, &theirs);
 }
 
+/// The survivor waits for its rivals to be heard again. Their reports also expose the fork, but only once
+/// etcd has been asked.
+#[test]
+fn the_reports_that_end_a_split_do_not_release_a_survivor() {
+    let (mut world, before, theirs) = split_with_one_manager_on_this_side();
+    world.managers[1] = ManagerNode::new(world.now);
+    world.run(20);
+    for it in 4..6 {
+        let report = world.servers[it].report(&Default::default(), &world.script);
+        world.tell(0, Endpoint::Shard(world.servers[it].id), ToManager::Report(report));
+    }
+    for it in world.groups().into_iter().filter(|it| it.unannounced) {
+        let GroupRecord { id: group, config, primary, .. } = it;
+        let (counted, witnesses) = (it.counted().collect(), it.witnesses().collect());
+        let done = Proposal { group, config, primary, counted, witnesses, close_vote: true };
+        let from = Endpoint::Shard(world.servers[server(primary)].id);
+        world.tell(0, from, ToManager::Propose(vec![done]));
+    }
+    world.run(1);
+    assert_that_none_has_parted(&world, &before, &theirs);
+}
+
 #[test]
 fn no_group_goes_on_in_both_parts_if_the_smaller_has_most_managers() {
     let (world, before, theirs) = split_with_one_manager_on_this_side();

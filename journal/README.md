@@ -100,6 +100,7 @@ Those commands are now in `holdfast-lab`.
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
+- [A hostile review of announcements, rivals and quorums](review-quorums.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)

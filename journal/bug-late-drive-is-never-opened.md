@@ -17,4 +17,8 @@ so a drive that nobody has allowed cannot keep it restarting.
 
 **Tests.** `drives_that_appear_after_their_servers_have_started…` uses real processes, and catches `late-drive-is-never-opened`. The suite does not cover the exit under systemd, nor an open that is slow.
 
-**The cost.** Under systemd, a server restarts for each batch of late drives. A drive that is missing for over 4 s still counts as failed meanwhile, so some of its copies may be rebuilt needlessly.
+**One review** tried it under systemd, and with an `open` that was slow or refused, and found nothing. No real device cgroup was tried. **Another** saw that managers took a drive that could not be opened
+for one that is destroyed. So seconds after a cut, a late drive passed [the gate](bug-let-go-drive-erases-the-last-copy.md), and its group stopped waiting for its blocks. Such a drive is now reported as unopened, which managers
+treat as they do a dark server's. `a_drive_that_cannot_be_opened_is_waited_for…` catches `late-drive-is-given-up`.
+
+**The cost.** Under systemd, a server restarts for each batch of late drives. A drive that has died and vanished by a restart is rebuilt after the grace period, where it took 4 s. The wire format changed.

@@ -30,6 +30,6 @@ After that, none of 36 runs stayed stuck.
 
 A group that is interrupted with an object moved, and then has a witness, keeps that room until its merges go on. The object cannot be removed beside a witness. One such group stopped the merges of any drive
 whose reserve a catch-up had used. A catch-up now leaves a mebibyte for each of the drive's groups, as far as that fits into the quarter that resends leave anyway. So it costs guests nothing, and a catch-up at most 64 MiB.
-`a_large_drive_can_merge_while…` catches `one-merge-holds-all-the-room`.
+`a_large_drive_can_merge_while…` catches `one-merge-holds-all-the-room`. A review by reading found nothing.
 
 **What is left.** That is room for one suspended group in each 600 MiB of the drive, and for 63 at most. Beyond that the other merges wait, and `status` names them. `known_bug_a_merge_that_is_suspended…` shows it on a drive of 64 MiB.

@@ -38,7 +38,7 @@ on. Two servers under one name count as one owner. None of this has run on a rea
 
 A failed reading of the mark renewed the lease, so that one bad sector would not cost the drive. So an owner whose cable was pulled kept its lease for ever. If the drive was then given to another server and the
 cable put back, it wrote for up to a second before it next read the mark. Now a failed reading renews nothing while the drive's other requests fail too, and its probes make sure that there are some.
-`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. The cost is that a drive whose mark is a bad sector needs a restart after its path has been down for 5 s.
+`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. The cost is that a drive whose mark is a bad sector needs a restart after its path has been down for 5 s. A review by reading found nothing more.
 
 ## A write that is held up
 

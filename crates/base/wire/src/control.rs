@@ -279,6 +279,8 @@ pub enum DriveState {
     Hung,
     /// Out of service until its server restarts. The text says why and what to do.
     Failed(String),
+    /// The server cannot open it, and the text says why. That says nothing of what it holds, and it may yet appear.
+    Unopened(String),
 }
 
 /// Since the process started.

@@ -90,7 +90,10 @@ fn drives_that_appear_after_their_servers_have_started_are_taken_into_service() 
         let mut command = Command::new(&cluster.spec().program);
         started.push(Running::start(command.args(["server", "--config"]).arg(config))?);
     }
-    await_conditions(&cluster, ["failed", "failed"])?;
+    eventually("status to name them", || {
+        let status = json(&cluster, "status")?.to_string();
+        Ok((status.matches("cannot be opened").count() == late.len()).then_some(()))
+    })?;
     late.iter().try_for_each(|drive| fs::rename(drive.with_extension("late"), drive))?;
     cluster.wait_healthy()?;
     expect_at(&mut disk, 0, &data)?;

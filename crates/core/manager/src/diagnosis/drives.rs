@@ -32,12 +32,18 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
             ..row(Some(id), &record.server, &record.slot, view.condition(id), bay)
         });
     }
+    let mut unopened = BTreeSet::new();
     for (_, report) in view.reports() {
         for bay in &report.drives {
             let mut condition = DriveCondition::Starting;
             if let DriveState::Failed(why) = &bay.state {
                 condition = DriveCondition::Failed;
                 status.warn(format!("Drive {}:{} has failed.", report.server, bay.slot), why);
+            } else if let DriveState::Unopened(why) = &bay.state {
+                condition = DriveCondition::Failed;
+                let name = format!("{}:{}", report.server, bay.slot);
+                status.warn(format!("Drive {name} cannot be opened."), why);
+                unopened.insert(name);
             }
             if !listed.contains(&(&report.server, &bay.slot)) {
                 status.drives.push(row(bay.drive, &report.server, &bay.slot, condition, Some(bay)));
@@ -55,10 +61,10 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         );
     }
     status.drives.sort_by_cached_key(|d| (d.rack.clone(), d.server.clone(), d.slot.clone()));
-    explain(config, status);
+    explain(config, &unopened, status);
 }
 
-fn explain(config: &Config, status: &mut Status) {
+fn explain(config: &Config, unopened: &BTreeSet<String>, status: &mut Status) {
     let those = |wanted: &dyn Fn(&DriveStatus) -> bool| {
         let drives = status.drives.iter().filter(|drive| wanted(drive));
         let names: Vec<_> =
@@ -67,8 +73,10 @@ fn explain(config: &Config, status: &mut Status) {
     };
     let full = those(&|drive| drive.full);
     let hung = those(&|drive| drive.condition == DriveCondition::Hung);
-    let silent =
-        those(&|it| it.condition == DriveCondition::Silent && it.duty != Duty::Maintenance);
+    let silent = those(&|it| {
+        let is_explained = unopened.contains(&format!("{}:{}", it.server, it.slot));
+        it.condition == DriveCondition::Silent && it.duty != Duty::Maintenance && !is_explained
+    });
     let later = format!(
         "After {} s away, its copies are rebuilt, as far as there is room.",
         config.rebuild_grace.as_secs()

@@ -36,6 +36,20 @@ fn a_failed_drive_is_rebuilt_at_once() {
     assert_says(&world.status(0), "server1:slot0 has failed");
 }
 
+/// After a power cut it may only be late. Taking it for destroyed would also let it pass the gate.
+#[test]
+fn a_drive_that_cannot_be_opened_is_waited_for_like_one_that_is_dark() {
+    let mut world = World::healthy(3, 3, 2);
+    let drive = world.servers[1].bays[0].drive;
+    let load = world.load(drive);
+    world.servers[1].bays[0].state = DriveState::Unopened("it does not exist".into());
+    world.run(GRACE_S - 2);
+    assert_eq!((world.load(drive), world.most_members()), (load, 3), "it is written off");
+    assert_says(&world.status(0), "server1:slot0 cannot be opened");
+    world.run_until_healthy(30);
+    assert_eq!(world.load(drive), 0);
+}
+
 #[test]
 fn a_new_drive_takes_over_from_the_old_one_in_its_slot() {
     let mut world = World::healthy(4, 4, 2);

@@ -324,10 +324,14 @@ impl Drive {
     }
 
     pub fn report(&mut self, shared: &mut Shared) -> DriveReport {
+        let was_never_opened = self.was_never_opened();
         let (drive, state) = match &mut self.stage {
             Stage::Open(open) => return open.report(shared),
             Stage::Recovering(_) | Stage::Blank | Stage::Formatting(_) => {
                 (None, DriveState::Starting)
+            }
+            Stage::Failed { reason, .. } if was_never_opened => {
+                (None, DriveState::Unopened(reason.clone()))
             }
             Stage::Failed { id, reason } => (*id, DriveState::Failed(reason.clone())),
         };

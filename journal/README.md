@@ -100,8 +100,10 @@ Those commands are now in `holdfast-lab`.
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
+- [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
+- [A hostile review of the package](review-package.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
 - [On many machines](many-machines.md)
@@ -214,10 +216,14 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
 - [An overruled drive was forgotten, and erased its newer copy](bug-overruled-drive-is-forgotten.md)
 - [Giving up a drive's newer writes erased the last good copy of an older block](bug-discard-erases-the-last-copy.md)
+- [A merge made a block lost for good while a drive that had been let go still had it](bug-merge-moves-a-marker-too-soon.md)
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
 - [A rebuild could put a part of the map to use](bug-rebuild-finishes-a-part.md)
+- [A rebuild undid commands that succeeded meanwhile under another etcd](bug-rebuild-undoes-the-other-etcds-commands.md)
+- [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
+- [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
 - [Status promised a rebuild that no drive could take](bug-rebuild-is-promised-beside-copies-left-alone.md)
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)

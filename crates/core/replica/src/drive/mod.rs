@@ -349,6 +349,7 @@ impl Drive {
             map_versions: Default::default(),
             losses: Vec::new(),
             disagreements: Vec::new(),
+            estranged: Vec::new(),
             counters: DriveCounters::default(),
         }
     }

@@ -257,6 +257,8 @@ pub struct DriveReport {
     /// Blocks of which a scrub found another version on another counted copy, up to a bound. Each
     /// is a volume, and a block's number within it.
     pub disagreements: Vec<(VolumeId, u64)>,
+    /// Groups whose routes it ignores, because they contradict the history of its copy's last write.
+    pub estranged: Vec<GroupId>,
     pub counters: DriveCounters,
 }
 
@@ -279,6 +281,8 @@ pub enum DriveState {
     Hung,
     /// Out of service until its server restarts. The text says why and what to do.
     Failed(String),
+    /// The server cannot open it, and the text says why. That says nothing of what it holds, and it may yet appear.
+    Unopened(String),
 }
 
 /// Since the process started.

@@ -92,7 +92,7 @@ pub fn is_left_alone(view: View, group: &GroupRecord, drive: DriveId) -> bool {
 }
 
 /// Whether the drive failed while it was open, as after one failed flush. All that it had saved is
-/// probably still on it. A drive that fails to open is reported without its id.
+/// probably still on it. A drive that fails in its recovery is reported without its id.
 pub fn restart_may_cure(view: View, drive: DriveId) -> bool {
     view.condition(drive) == DriveCondition::Failed
         && view.bay(drive).is_some_and(|bay| bay.drive == Some(drive))

@@ -4,28 +4,30 @@ use std::ops::Range;
 
 use holdfast_block::DriveId;
 use holdfast_manager::api::{MapRebuildState, Request};
-use holdfast_map::{Endpoint, GroupRecord, Proposal};
-use holdfast_wire::control::{CopyState, Stall, ToManager};
+use holdfast_map::{Endpoint, GroupRecord, Member, Proposal, RackId};
+use holdfast_wire::control::{CopyState, LeaseRequest, Stall, ToManager};
 
 use crate::announcements::{gone_on_alone, with_survivors_that_go_on};
 use crate::etcd::Etcd;
 use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::old_maps::{restart_managers, set_up};
-use crate::world::{GRACE_S, ManagerNode, World, assert_says};
+use crate::volumes::{attach, start};
+use crate::world::{GRACE_S, ManagerNode, World, assert_says, create};
 
-/// The last manager has an etcd of its own, and reaches only the servers from `first` on.
-fn fork(world: &mut World, first: usize, servers: usize) {
+/// The last one or two `managers` have an etcd of their own, and reach only the servers from `first` on.
+fn fork(world: &mut World, managers: usize, first: usize, servers: usize) {
     world.managers[2].fork = Some(world.etcd.clone());
-    world.managers[2].deaf_to = (0..first).collect();
-    world.managers[..2].iter_mut().for_each(|node| node.deaf_to = (first..servers).collect());
-    world.managers.iter_mut().for_each(|node| node.is_walled_off = true);
+    for (number, node) in world.managers.iter_mut().enumerate() {
+        (node.shares_the_fork, node.is_walled_off) = (number + managers >= 3, true);
+        node.deaf_to = if node.shares_the_fork { 0..first } else { first..servers }.collect();
+    }
 }
 
 /// Each part runs in turn, so that its servers take the others for dead. Gives the groups under the last
 /// manager's map.
-fn split(world: &mut World, first: usize, servers: usize) -> Vec<GroupRecord> {
-    fork(world, first, servers);
+fn split(world: &mut World, managers: usize, first: usize, servers: usize) -> Vec<GroupRecord> {
+    fork(world, managers, first, servers);
     run_only(world, first..servers);
     world.managers[2].core.groups().cloned().collect()
 }
@@ -58,7 +60,7 @@ fn no_group_goes_on_in_both_parts_whether_or_not_they_are_halves() {
     for first in [3, 4] {
         let mut world = with_survivors_that_go_on(6, 6, 1);
         let before = world.groups();
-        let theirs = split(&mut world, first, 6);
+        let theirs = split(&mut world, 1, first, 6);
         run_only(&mut world, 0..first);
         assert_that_none_has_parted(&world, &before, &theirs);
     }
@@ -81,7 +83,7 @@ fn a_rebuild_after_the_split_sets_aside_the_survivors_that_were_held_back() {
 #[test]
 fn a_rebuild_after_the_split_keeps_the_survivors_that_went_on() {
     let mut world = with_survivors_that_go_on(6, 6, 1);
-    split(&mut world, 4, 6);
+    split(&mut world, 1, 4, 6);
     run_only(&mut world, 0..4);
     let served = gone_on_alone(&world);
     assert!(!served.is_empty() && !served.iter().any(|it| is_held(&world, it)));
@@ -99,6 +101,28 @@ fn a_manager_that_has_restarted_on_this_side_does_not_release_a_survivor() {
     assert_that_none_has_parted(&world, &before, &theirs);
 }
 
+/// The survivor waits for its rivals to be heard again. Their reports also expose the fork, but only once
+/// etcd has been asked.
+#[test]
+fn the_reports_that_end_a_split_do_not_release_a_survivor() {
+    let (mut world, before, theirs) = split_with_one_manager_on_this_side();
+    world.managers[1] = ManagerNode::new(world.now);
+    world.run(20);
+    for it in 4..6 {
+        let report = world.servers[it].report(&Default::default(), &world.script);
+        world.tell(0, Endpoint::Shard(world.servers[it].id), ToManager::Report(report));
+    }
+    for it in world.groups().into_iter().filter(|it| it.unannounced) {
+        let GroupRecord { id: group, config, primary, .. } = it;
+        let (counted, witnesses) = (it.counted().collect(), it.witnesses().collect());
+        let done = Proposal { group, config, primary, counted, witnesses, close_vote: true };
+        let from = Endpoint::Shard(world.servers[server(primary)].id);
+        world.tell(0, from, ToManager::Propose(vec![done]));
+    }
+    world.run(1);
+    assert_that_none_has_parted(&world, &before, &theirs);
+}
+
 #[test]
 fn no_group_goes_on_in_both_parts_if_the_smaller_has_most_managers() {
     let (world, before, theirs) = split_with_one_manager_on_this_side();
@@ -109,13 +133,33 @@ fn no_group_goes_on_in_both_parts_if_the_smaller_has_most_managers() {
 fn split_with_one_manager_on_this_side() -> (World, Vec<GroupRecord>, Vec<GroupRecord>) {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     let before = world.groups();
-    fork(&mut world, 4, 6);
-    (world.managers[1].deaf_to, world.managers[1].shares_the_fork) = ((0..4).collect(), true);
-    run_only(&mut world, 4..6);
-    let theirs = Vec::from_iter(world.managers[2].core.groups().cloned());
+    let theirs = split(&mut world, 2, 4, 6);
     assert!(theirs.iter().any(|it| it.counted().all(|it| server(it) >= 4) && !is_held(&world, it)));
     run_only(&mut world, 0..4);
     (world, before, theirs)
+}
+
+/// The volume's old gateway is in the smaller part, and reads from any survivor there that has a lease.
+#[test]
+#[should_panic(expected = "the old gateway reads stale data")]
+fn known_bug_a_survivor_beyond_a_split_answers_reads_of_a_volume_that_was_taken_by_force() {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    ["old", "new"].into_iter().for_each(|it| _ = start(&mut world, 0, it, 1));
+    world.volume(0, create("db", 1 << 30, 1));
+    world.volume(0, attach("old", false));
+    world.run(3);
+    let theirs = split(&mut world, 1, 5, 6);
+    run_only(&mut world, 0..5);
+    world.volume(0, attach("new", true));
+
+    let left_behind = theirs.iter().find(|it| it.counts(drive(5)) && it.primary == drive(5));
+    let GroupRecord { id: group, config, .. } = *left_behind.unwrap();
+    assert!(!is_stalled(&world, &world.groups()[group.0 as usize]));
+    world.servers[5].up = true;
+    let request = LeaseRequest { drive: drive(5), group, config, nonce: 1 };
+    world.tell(2, Endpoint::Shard(world.servers[5].id), ToManager::AskLease(request));
+    world.run(1);
+    assert!(world.servers[5].leases.is_empty(), "the old gateway reads stale data");
 }
 
 /// A rack is dark, so each group waits for only two drives. The split parts those.
@@ -127,14 +171,30 @@ fn two_copies_do_not_each_go_on_without_the_other() {
     world.call(0, Request::ConfirmMap).unwrap();
     world.run(5);
     let before = world.groups();
-    let theirs = split(&mut world, 2, 4);
+    let theirs = split(&mut world, 1, 2, 4);
     run_only(&mut world, 0..2);
+    assert_that_none_has_parted(&world, &before, &theirs);
+}
+
+/// Most managers would endorse the one that the dropped copy returns to, and a read quorum the other.
+#[test]
+fn two_copies_do_not_each_go_on_if_the_smaller_part_has_most_managers() {
+    let mut world = with_survivors_that_go_on(7, 7, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    run_only(&mut world, 0..6);
+    let before = world.groups();
+    let theirs = split(&mut world, 2, 4, 7);
+    run_only(&mut world, 0..4);
     assert_that_none_has_parted(&world, &before, &theirs);
 }
 
 /// A dropped copy has returned. The other side counts it before it drops this side's, and so seems to keep two.
 #[test]
 fn a_copy_that_first_recruits_another_does_not_go_on_beside_its_rival() {
+    [1, 2].into_iter().for_each(recruit_before_dropping);
+}
+
+fn recruit_before_dropping(their_managers: usize) {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     world.call(0, Request::PauseBalancer { paused: true }).unwrap();
     run_only(&mut world, 0..5);
@@ -144,7 +204,7 @@ fn a_copy_that_first_recruits_another_does_not_go_on_beside_its_rival() {
     let is_hit = |it: &&GroupRecord| it.counts(drive(4)) && it.member(drive(5)).is_some();
     let group = before.iter().find(is_hit).unwrap();
     let ours = group.counted().find(|&it| it != drive(4)).unwrap();
-    fork(&mut world, 4, 6);
+    fork(&mut world, their_managers, 4, 6);
     propose(&mut world, 2, group, &[drive(4), drive(5), ours], &[]);
     run_only(&mut world, 4..6);
     let theirs = Vec::from_iter(world.managers[2].core.groups().cloned());
@@ -319,6 +379,52 @@ fn a_survivor_needs_no_third_manager_if_its_copies_went_one_after_another() {
     assert!(goes_on_alone(&mut world, survivor));
 }
 
+/// Only the other etcd has made the witness a member, so this side takes it for no rival to speak of.
+#[test]
+fn a_copy_and_a_witness_that_has_just_become_a_member_make_no_ordinary_failover() {
+    let (mut world, [survivor, second, witness]) = with_a_witness();
+    let (mut group, ours) = (world.groups().remove(0), world.etcd.clone());
+    let is_theirs = |it: &usize| [second, witness].map(server).contains(it);
+    group.config += 1;
+    group
+        .members
+        .push(Member::uncounted(witness, RackId::named(&world.servers[server(witness)].rack)));
+    world.put_group(&group);
+    world.managers[2].fork = Some(std::mem::replace(&mut world.etcd, ours));
+    world.managers[1].shares_the_fork = true;
+    for (number, node) in world.managers.iter_mut().enumerate() {
+        node.deaf_to = (0..10).filter(|it| is_theirs(it) == (number == 0)).collect();
+        node.is_walled_off = true;
+    }
+    world.run(4);
+    propose(&mut world, 2, &group, &[second], &[witness]);
+    world.run(1);
+    let theirs = world.managers[2].core.groups().next().unwrap().clone();
+    let have_gone_on = !theirs.awaits(survivor) && !is_held(&world, &theirs);
+
+    [second, witness].into_iter().for_each(|it| world.servers[server(it)].up = false);
+    assert!(goes_on_alone(&mut world, survivor));
+    assert!(!have_gone_on, "the group has gone on under both maps");
+}
+
+/// Such a group's copies are activated before the vote is closed, so its drops are not endorsed.
+#[test]
+fn a_new_group_does_not_first_serve_in_both_halves() {
+    let mut world = World::new(6, 6, 1);
+    world.script.primaries_say = Some(CopyState::Stalled(Stall::NeedsManager));
+    world.introduce_managers();
+    world.run(10);
+    let before = world.groups();
+    assert!(!before.is_empty() && before.iter().all(GroupRecord::is_new));
+    world.script.primaries_say = None;
+    (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    let theirs = split(&mut world, 1, 3, 6);
+    run_only(&mut world, 0..3);
+    let have_both = |(a, b): (&GroupRecord, &GroupRecord)| !a.is_new() && !b.is_new();
+    assert!(world.groups().iter().any(|it| it.has_one_whole_copy() && !it.is_new()));
+    assert!(!world.groups().iter().zip(&theirs).any(have_both), "it has gone on under both maps");
+}
+
 /// The managers have restarted, so only the survivor's last write shows that the group has served.
 #[test]
 fn a_write_between_two_drops_spares_a_return_from_a_power_cut_the_operator() {
@@ -336,17 +442,17 @@ fn a_write_between_two_drops_spares_a_return_from_a_power_cut_the_operator() {
 }
 
 /// The first drop never reaches the second copy, which goes on with the first under the other etcd.
-fn drop_two_without_serving(do_managers_restart: bool) {
+fn drop_two_without_serving(their_managers: usize, do_managers_restart: bool) {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     let before = world.groups();
-    let theirs = split(&mut world, 4, 6);
+    let theirs = split(&mut world, their_managers, 4, 6);
     let is_theirs = |drive: &DriveId| drive.0 >= 4 * 256;
     let group = before.iter().find(|it| it.counted().filter(is_theirs).count() == 2).unwrap();
     let primary = group.counted().find(|it| !is_theirs(it)).unwrap();
     propose(&mut world, 0, group, &[primary, group.counted().find(is_theirs).unwrap()], &[]);
     run_only(&mut world, 0..4);
     if do_managers_restart {
-        for node in &mut world.managers[..2] {
+        for node in &mut world.managers[..3 - their_managers] {
             *node = ManagerNode::new(world.now);
         }
         world.run(10);
@@ -356,12 +462,12 @@ fn drop_two_without_serving(do_managers_restart: bool) {
 
 #[test]
 fn a_survivor_that_dropped_its_copies_one_by_one_waits_too() {
-    drop_two_without_serving(false);
+    [1, 2].into_iter().for_each(|it| drop_two_without_serving(it, false));
 }
 
 #[test]
 fn managers_that_restart_in_a_split_do_not_forget_that_a_drop_never_served() {
-    drop_two_without_serving(true);
+    [1, 2].into_iter().for_each(|it| drop_two_without_serving(it, true));
 }
 
 /// The silent one could have gone on only by an announcement, which the others would know of.

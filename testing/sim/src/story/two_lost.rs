@@ -95,7 +95,11 @@ impl<'a> World<'a> {
     }
 
     /// The rest of the site goes dark, hypervisors included, and `returning` comes back with it.
-    fn lose_with_the_site(&mut self, lost: [usize; 2], returning: &[usize]) -> Result<(), Failure> {
+    pub(super) fn lose_with_the_site(
+        &mut self,
+        lost: [usize; 2],
+        returning: &[usize],
+    ) -> Result<(), Failure> {
         let config = self.first_group().config;
         self.cut_site(&lost);
         returning.iter().for_each(|&id| self.restore_power(id));

@@ -821,9 +821,9 @@ def earlier_witness(w):
     time.sleep(3)
     if not has_delete:
         cut_off("cold", [request("write", offset, BLOCK) for offset in objects], *first)
-    with slowed(w, [server for server in servers if server not in (out, *dead, *first)], 300_000):
+    with slowed(w, servers, 150_000):
         w.cut(*first) if has_delete else start_all_but(w, out, *first)
-        time.sleep(3)
+        time.sleep(3 if has_delete else 10)
         start_all_but(w, out)  # Another group may need that server.
         wait_until(guest.is_up, "the guest to boot")
         save((BLOCK, BLOCK))

@@ -100,6 +100,7 @@ Those commands are now in `holdfast-lab`.
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
+- [A hostile review of announcements, rivals and quorums](review-quorums.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
@@ -185,6 +186,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
+- [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)
 - [A survivor waited for every manager](bug-survivor-waits-for-every-manager.md)
 - [The survivor of two drives waited for an operator](bug-survivor-of-two-is-held.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)

@@ -104,6 +104,7 @@ Those commands are now in `holdfast-lab`.
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
+- [A hostile review of witnesses, succession and unsaved tails](review-witnesses.md)
 - [A hostile review of the package](review-package.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)

@@ -43,6 +43,8 @@ Two older tests of widening now have their writes settled first. One that gave a
 `only-whole-copys-tail-rots` failed in 1 seed of 20 when the seeds were dealt out anew: a witness was slow to restart and was dropped, and the other cannot prove alone that nothing was saved.
 An operator may trust it in that case, and only then.
 
+**Rerun.** On real processes the outside check's story `earlier-witness` depends on timing. With cut-off writes it gave errors in 1 run of 2 before the fix, and in 0 of 3 after it.
+
 **The cost.** A witness's store holds overwritten blocks a moment longer. A widening or a witness's catch-up ends up to one heartbeat later. The wire protocol changed.
 
 **The review** looked for a stale block beneath pulled blocks, stretches, repairs and abandoned attempts, and found none. It found the changed tests as strict as before. A witness that took

@@ -10,6 +10,6 @@ writes to that volume. Managers had finished the delete long before, and did not
 **The fix.** A successor takes the deletes from every witness, before any of its blocks. A delete is true whoever says it, and however late.
 
 **Tests.** `a_successor_learns_from_an_earlier_witness_that_a_volume_is_deleted`, with the planted bug `earlier-witnesss-deletes-are-ignored`. With a delete, the outside check's story
-`earlier-witness` hung in 2 runs of 2 before the fix, and in 0 of 2 after it.
+`earlier-witness` hung in 3 runs of 3 before the fix, and in 0 of 3 after it.
 
 **The cost.** One more round trip for each earlier witness in a succession.

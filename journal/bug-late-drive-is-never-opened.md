@@ -19,6 +19,6 @@ so a drive that nobody has allowed cannot keep it restarting.
 
 **One review** tried it under systemd, and with an `open` that was slow or refused, and found nothing. No real device cgroup was tried. **Another** saw that managers took a drive that could not be opened
 for one that is destroyed. So seconds after a cut, a late drive passed [the gate](bug-let-go-drive-erases-the-last-copy.md), and its group stopped waiting for its blocks. Such a drive is now reported as unopened, which managers
-treat as they do a dark server's. `a_drive_that_cannot_be_opened_is_waited_for…` catches `late-drive-is-given-up`.
+treat as they do a dark server's. `a_drive_that_cannot_be_opened_is_waited_for…` catches `late-drive-is-given-up`. That was reviewed by reading, and held.
 
 **The cost.** Under systemd, a server restarts for each batch of late drives. A drive that has died and vanished by a restart is rebuilt after the grace period, where it took 4 s. The wire format changed.

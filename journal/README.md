@@ -100,6 +100,7 @@ Those commands are now in `holdfast-lab`.
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
+- [A hostile review of the gateway's fixes](review-gateway.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
@@ -134,6 +135,11 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
+- [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
+- [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
+- [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
+- [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
+- [A volume stayed behind its guest, if the source ended while its gateway was down](bug-volume-stays-behind-its-guest.md)
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)

@@ -63,18 +63,22 @@ The destination is still refused if its gateway hears of the writer only after t
 
 **The cost.** One more flag in a guest's note. A lane reads the list of sockets and of processes once for each destination that it would otherwise refuse.
 
-## The same doubt, the other way round
+## The argument, checked again
 
-A reviewer found that it can also let a stale guest in. Two destinations, C and then B, are started while their source runs. The source stays after the migration.
+Since [a like argument turned out to be wrong](bug-stale-source-outranks-its-destination.md), we played stories 1 and 2 with QEMU 10.0 and `-incoming defer`, behind a proxy that recorded all that each
+process sent. The two records were the same, byte for byte and in the same order. So were the command lines, and no `holdfast` command is run at the moment of arrival. Promise O4 wants one answer and
+O2 the other, so with the command lines that we document, no gateway can keep both. It refuses.
 
-| | The guest goes | B's first write must |
-|---|---|---|
-| 3 | to C, writes there, and goes on to B | succeed |
-| 4 | to B, writes nothing, goes on to C, and writes there. An operator then continues B, which the guest has left | fail |
+A guest would have to be started with a further channel that speaks at its arrival, such as a monitor or `dbus-vmstate`. That would be a new feature, and no help to a guest without it.
 
-Again every gateway gets the same requests in the same order. Story 3 is the usual order and story 4 takes two mistakes, so B succeeds in both. It then writes with a stale memory of the disk, and C gets errors.
-`known_bug_a_source_that_was_started_after_its_destination_can_be_continued` shows that. B's port would tell the stories apart only if its gateway looked at the very time of C's write. A look that comes later
-would refuse ordinary migrations, so we did not build it. libvirt starts a destination only from a guest that has arrived, and ends the source, so it never gets here.
+## A destination that has the volume before its guest
+
+A review found this by reading. A guest migrates from A to C, and does not write. Its next destination, B, is started before the volume has followed it. B can then be given the volume: at once if it
+is on A's host, or else when A ends and B's gateway asks first. If the guest now writes at C, the volume goes there, and B counts as a source that has been superseded. The guest gets `EIO` when it arrives.
+
+It is the same doubt. B might have had a running guest of its own all along, as when one saved state is restored twice, and C's write would then have made that one stale. Neither story has B send anything until its
+write. We could let the order in which B and C started decide, as it does between two visitors. That would admit the stale guest, so we keep the error. To avoid it, end a source before you start the next destination,
+as libvirt does. `known_bug_a_destination_that_has_the_volume_before_its_guest_is_refused` shows it.
 
 ## A second way in, which is mended
 

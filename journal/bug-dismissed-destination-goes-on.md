@@ -24,5 +24,7 @@ taking the volume, and would then have overtaken itself.
 
 **Review.** A reviewer played the story against the first fix with a forced detach and a forced attach, and the guest was refused. The first version missed a second destination on the same host, because the end of an invitation did not move the date on.
 
+A reviewer read the second fix against handovers, forced attaches and a rebuilt map. That led to [one more bug](bug-destination-is-not-announced.md).
+
 **The cost.** A destination that was dismissed in the middle of its migration must be started again, and so must one whose volume was detached by force before it was attached to its host.
 One more number in a volume's record for each gateway that offers it: wire protocol 16, and map format 11.

@@ -29,6 +29,8 @@ pub struct QuestionId {
     pub number: u64,
     /// If it is a read by a migration's destination, the serial at which that opened the volume.
     pub joined: Option<u64>,
+    /// And what [`Answer::Flushed`] told that destination, if it has flushed.
+    pub last_writer: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +54,10 @@ pub enum Answer {
     },
     /// Lengths, and whether each is a hole.
     Spans(Vec<(u32, bool)>),
-    Flushed,
+    /// With the date of the newest guest that had written before the flush came.
+    Flushed {
+        newest_writer: u64,
+    },
     Damaged,
     /// A guest that opened the volume later has written to it.
     Overtaken,

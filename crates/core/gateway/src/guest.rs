@@ -99,7 +99,7 @@ pub struct Completion {
 /// What is left of a write that found space for only some of its pieces.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rest {
-    /// The bytes that were not written. The others have taken effect, so a retry must leave them out.
+    /// The bytes that may not have been written. The others have taken effect, so a retry must leave them out.
     pub refused: Vec<Range<u64>>,
     pub pin: Pin,
 }

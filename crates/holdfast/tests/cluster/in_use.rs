@@ -18,7 +18,7 @@ const GATEWAY: [&str; 1] = ["gateway1"];
 const RECONNECT_DELAY: Duration = Duration::from_secs(60);
 
 /// It is driven through its machine protocol, and killed when this is dropped.
-struct Qemu {
+pub struct Qemu {
     process: Child,
     output: BufReader<ChildStdout>,
 }
@@ -34,7 +34,7 @@ fn drive(cluster: &Cluster, gateway: &str) -> Result<String> {
 }
 
 impl Qemu {
-    fn start(arguments: &[&str]) -> Result<Self> {
+    pub fn start(arguments: &[&str]) -> Result<Self> {
         let mut process = Command::new("qemu-system-x86_64")
             .args("-machine none -display none -nodefaults -qmp stdio".split(' '))
             .args(arguments)
@@ -59,7 +59,7 @@ impl Qemu {
         Ok(printed)
     }
 
-    fn monitor(&mut self, line: &str) -> Result<String> {
+    pub fn monitor(&mut self, line: &str) -> Result<String> {
         let arguments = json!({"command-line": line});
         self.execute(&json!({"execute": "human-monitor-command", "arguments": arguments}))
     }
@@ -254,6 +254,31 @@ fn a_gateway_without_descriptors_forgets_no_guest() -> Result<()> {
     std::thread::sleep(Duration::from_secs(3));
     prlimit(gateway, Resource::Nofile, usual)?;
     ensure!(!guest.can("read")?, "the guest read a disk that had gone back in time");
+    cluster.finish()
+}
+
+/// The guest's firmware starts the disk, and the gateway has no descriptor left for its memory.
+#[test]
+fn a_guest_keeps_its_disk_although_its_gateway_has_had_to_close_its_connection() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("volume create db --size 8M")?;
+    let disk = cluster.run("volume qemu-args db --vhost-user")?;
+    let line = format!(
+        "-S -machine pc,memory-backend=m -object memory-backend-memfd,id=m,size=128M,share=on {disk}"
+    );
+    let mut guest = Qemu::start(&Vec::from_iter(line.split_whitespace()))?;
+    let gateway = Pid::from_raw(cluster.process("gateway1")?.pid.context("it is not running")?);
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let usual = prlimit(gateway, Resource::Nofile, Rlimit { current: Some(6), maximum })?;
+    guest.monitor("cont")?;
+    eventually("the connection to be closed", || {
+        let log = std::fs::read_to_string(cluster.dir().join("logs/gateway1.log"))?;
+        Ok(log.contains("closing a vhost-user connection").then_some(()))
+    })?;
+    refused(&mut cluster.command("volume detach db"), "db is in use")?;
+    prlimit(gateway, Resource::Nofile, usual)?;
+    drop(guest);
+    cluster.run("volume detach db")?;
     cluster.finish()
 }
 

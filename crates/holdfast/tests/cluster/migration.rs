@@ -12,9 +12,10 @@ use anyhow::{Result, ensure};
 use holdfast_campaign::guests::migrations::{self, Plan, Trouble};
 use holdfast_campaign::guests::{Frontend, Image, Machine};
 use holdfast_campaign::shell::{self, Cleanup, Running};
-use holdfast_campaign::{Cluster, PATIENCE, eventually};
+use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
 use holdfast_nbd::client::Client;
 
+use crate::in_use::Qemu;
 use crate::support::{
     BLOCK, MIB, connect, expect_at, is_root, json, noise, refused, spec, spec_with,
 };
@@ -179,6 +180,85 @@ fn a_destination_may_start_before_its_source() -> Result<()> {
     second.fill(2)?;
     expect_at(&mut open_at(&cluster, 3)?, 0, &[3; BLOCK])?;
     drop((first, second, third));
+    cluster.finish()
+}
+
+/// Two destinations wait. The guest goes to the later and on to the earlier, or else in their order.
+#[test]
+fn a_source_that_was_started_after_its_destination_cannot_be_continued() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let cluster = Cluster::up(spec_with("--gateways 3"))?;
+    cluster.volume("disk", "--size 1M")?;
+    let folder = tempfile::tempdir_in("/tmp")?;
+    for is_in_order in [false, true] {
+        cluster.run("volume detach disk --force")?;
+        cluster.run("volume attach disk --gateway gateway1")?;
+        let mut first = Shell::start(&cluster, 1, "")?;
+        first.fill(1)?;
+        let mut earlier = (2, Shell::start(&cluster, 2, "-incoming defer")?);
+        let mut later = (3, Shell::start(&cluster, 3, "-incoming defer")?);
+        let ((_, middle), (host, last)) =
+            if is_in_order { (&mut earlier, &mut later) } else { (&mut later, &mut earlier) };
+        let migrate = |from: &mut Shell, to: &mut Shell| {
+            let address = format!("unix:{}/way", folder.path().display());
+            to.say(&format!("migrate_incoming {address}"))?;
+            from.say(&format!("migrate {address}"))?;
+            eventually("the guest to arrive", || {
+                Ok(to.say("info status")?.contains("running").then_some(()))
+            })
+        };
+        migrate(&mut first, middle)?;
+        if is_in_order {
+            middle.fill(4)?;
+        }
+        migrate(middle, last)?;
+        last.fill(3)?;
+        middle.say("cont")?;
+        middle.fill(2)?;
+        expect_at(&mut open_at(&cluster, *host)?, 0, &[3; BLOCK])?;
+    }
+    cluster.finish()
+}
+
+#[test]
+fn a_volume_follows_an_idle_guest_whose_source_ended_while_its_gateway_was_down() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.volume("disk", "--size 1M")?;
+    let source = Shell::start(&cluster, 1, "")?;
+    let destination = Shell::start(&cluster, 2, "-incoming defer")?;
+    cluster.kill(&["gateway1"])?;
+    drop(source);
+    cluster.start(&["gateway1"])?;
+    await_owner(&cluster, 2)?;
+    drop(destination);
+    cluster.finish()
+}
+
+/// Otherwise its guest could arrive, and another boot at the source's host, with nothing to tell their order.
+#[test]
+fn a_destination_does_not_start_until_the_managers_have_heard_of_it() -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.volume("disk", "--size 1M")?;
+    let managers = cluster.having(Role::Manager)?;
+    for frontend in ["", "--vhost-user"] {
+        let disk = cluster.run(&format!("volume qemu-args disk --gateway gateway2 {frontend}"))?;
+        let line = format!("-machine pc -incoming defer {disk}");
+        cluster.freeze(&managers)?;
+        let starting = std::thread::spawn(move || {
+            let mut qemu = Qemu::start(&Vec::from_iter(line.split_whitespace()))?;
+            qemu.monitor("info status").map(|_| qemu)
+        });
+        std::thread::sleep(Duration::from_secs(3));
+        let has_started = starting.is_finished();
+        cluster.start(&managers)?;
+        drop(starting.join().expect("it does not panic")?);
+        ensure!(!has_started, "a guest could arrive where nothing can overtake it");
+    }
     cluster.finish()
 }
 

@@ -89,7 +89,13 @@ impl Rig {
 }
 
 fn relay(bytes: usize) -> Message {
-    let id = QuestionId { volume: Default::default(), start: 0, number: 0, joined: None };
+    let id = QuestionId {
+        volume: Default::default(),
+        start: 0,
+        number: 0,
+        joined: None,
+        last_writer: None,
+    };
     let body = Body::Answer(Answer::Data { bytes: vec![0; bytes].into(), checksum: Checksum(0) });
     Message::Relay(Relay { peer: lane(0), id, body, permit: None })
 }

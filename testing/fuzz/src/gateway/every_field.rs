@@ -194,7 +194,13 @@ fn of_relays_and_pings() {
         try_every_field(|it| {
             let permit = it.permits.iter().find(|it| it.permit.right == Right::Visit);
             let (id, permit) = (
-                QuestionId { volume: it.shared, start: 1, number: 1, joined: Some(1) },
+                QuestionId {
+                    volume: it.shared,
+                    start: 1,
+                    number: 1,
+                    joined: Some(1),
+                    last_writer: None,
+                },
                 permit.cloned().map(Box::new),
             );
             let relay = Relay { peer: lane_of(HONEST), id, body: body.clone(), permit };

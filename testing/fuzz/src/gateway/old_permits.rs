@@ -377,7 +377,8 @@ fn a_former_visitor_can_relay_nothing_until_it_is_invited_again() {
     });
     let ask_ten_times = |it: &mut Intruder, permit| {
         for number in 0..10 {
-            let id = QuestionId { volume: it.shared, start: 1, number, joined: None };
+            let id =
+                QuestionId { volume: it.shared, start: 1, number, joined: None, last_writer: None };
             it.take(Step::Relay { permit, id, body: Body::Question(Question::Flush) });
         }
         relayed.take()

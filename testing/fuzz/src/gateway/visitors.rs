@@ -45,7 +45,13 @@ impl Intruder {
 
     fn is_answered(&mut self, volume: VolumeId, question: Question) -> bool {
         let permit = Some(Box::new(self.newest_permit(volume)));
-        let id = QuestionId { volume, start: 1, number: self.cluster.now.0, joined: None };
+        let id = QuestionId {
+            volume,
+            start: 1,
+            number: self.cluster.now.0,
+            joined: None,
+            last_writer: None,
+        };
         let relay = Relay { peer: lane_of(HONEST), id, body: Body::Question(question), permit };
         self.send(self.endpoint(0), Message::Relay(relay));
         self.cluster.run_until(Duration::from_secs(2), |_| false);

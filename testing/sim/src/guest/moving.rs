@@ -31,6 +31,8 @@ impl Part {
             (Self::Left, _) => Request::Flush,
             (Self::Incoming, Some(extent)) if disk.touched.is_empty() => Request::Read(extent),
             (Self::Incoming, Some(_)) => Request::Read(dice.pick(&disk.touched)),
+            // A QEMU's flush shows that its guest has arrived.
+            (Self::Incoming, None) => disk.workload.regions().next().map_or(usual, Request::Read),
             _ => usual,
         }
     }
@@ -98,12 +100,17 @@ impl World<'_> {
                 here.into_iter().for_each(|id| _ = self.cast(id, Part::Running));
             } else if also_at == Some(host) {
                 let old = at_home.first().and_then(|&id| self.guest_mut(id));
-                let had_rival = old.map(|it| it.may_be_refused || it.depends_on.is_some());
+                let old =
+                    old.map(|it| (it.may_be_refused || it.depends_on.is_some(), it.generation));
                 self.stop_guests(|it| it.disk == number);
                 self.disks[number].history.guest_died();
-                if let Some(had_rival) = had_rival {
+                if let Some((had_rival, generation)) = old {
                     let id = self.add_guest(number, home, Part::Running);
-                    self.guest_mut(id).expect("it has just been added").boots_uninvited = had_rival;
+                    let guest = self.guest_mut(id).expect("it has just been added");
+                    if had_rival {
+                        // The operator may have seen the rival's generation since.
+                        (guest.boots_uninvited, guest.generation) = (true, generation);
+                    }
                 }
             } else {
                 self.stop_guests(|it| !it.deposed && here.contains(&it.id));

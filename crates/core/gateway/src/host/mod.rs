@@ -9,6 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use holdfast_block::VolumeId;
+use holdfast_map::{GatewayId, Visits};
 
 use crate::GuestId;
 pub use simulated::SimulatedHost;
@@ -130,6 +131,17 @@ pub struct Resident {
     pub may_return: bool,
     /// Its guest had yet to arrive when a later one wrote, and `joined` is now that one's.
     pub has_waited: bool,
+    /// The date of the newest writer when it first flushed, if it was then a migration's destination. That
+    /// showed that its guest had arrived, so any other writer has changed the disk beneath that guest.
+    pub last_writer: Option<u64>,
+}
+
+impl Resident {
+    /// Whether it is out of date, if it is a destination that has yet to be given the volume.
+    pub(crate) fn is_overtaken(&self, visits: &Visits, here: GatewayId) -> bool {
+        self.joined < visits.least_date(here)
+            || self.last_writer.is_some_and(|it| it < visits.newest_writer)
+    }
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

@@ -172,6 +172,18 @@ impl Lane {
         Ok(())
     }
 
+    /// Whether it is a destination that the managers have yet to hear of. Until they have, nothing could
+    /// overtake it. So its handshake must wait, and then no guest can reach it.
+    pub fn is_unannounced(&self, id: ClientId) -> bool {
+        let Some(&client) = self.clients.get(&id) else { return false };
+        let Some(visit) = self.visits.get(&client.volume) else { return false };
+        let visits = &visit.grant.visits;
+        client.state == ClientState::New(Reason::Arrival)
+            && visits.visitor(self.cx.config.id.gateway).is_some_and(|me| {
+                me.is_invited && (!me.is_present || self.joined(client) == visits.date())
+            })
+    }
+
     /// To turn it away would look like a restart, which QEMU waits out. It does not count as a user.
     fn connect_for_errors(&mut self, id: ClientId, volume: VolumeId, origin: Origin) {
         let state = ClientState::Ended;
@@ -219,6 +231,16 @@ impl Lane {
     /// Its writes still take effect in order, unless they were parked; their completions are dropped.
     pub fn disconnect(&mut self, id: ClientId) {
         self.remove_client(id).inspect(|&volume| self.unpark(volume));
+    }
+
+    /// For a connection that the gateway itself has to end. Its guest has not hung up, and as after a
+    /// restart it still has the disk.
+    pub fn cut_off(&mut self, id: ClientId) {
+        let Some(&Client { volume, origin, .. }) = self.clients.get(&id) else { return };
+        if let Origin::Local(guest) = origin {
+            self.residents.expect(&self.cx, (volume, guest));
+        }
+        self.disconnect(id);
     }
 
     /// The caller must unpark the volume, which drops the client's parked requests.
@@ -382,10 +404,27 @@ impl Lane {
         });
     }
 
+    fn note_of(&self, client: Client) -> Option<Resident> {
+        let Origin::Local(guest) = client.origin else { return None };
+        self.residents.get((client.volume, guest))
+    }
+
     /// The note of a destination that has waited for its guest has a later date than its clients.
     fn joined(&self, client: Client) -> u64 {
-        let Origin::Local(guest) = client.origin else { return client.joined };
-        self.residents.get((client.volume, guest)).map_or(client.joined, |note| note.joined)
+        self.note_of(client).map_or(client.joined, |note| note.joined)
+    }
+
+    /// A QEMU flushes before its guest leaves, even if that has written nothing, and never before it
+    /// has arrived.
+    pub(super) fn note_flush(&mut self, id: ClientId, newest_writer: u64) {
+        if let Some(&Client { volume, origin: Origin::Local(guest), state, .. }) =
+            self.clients.get(&id)
+            && state == ClientState::New(Reason::Arrival)
+        {
+            self.residents.amend(&mut self.cx, (volume, guest), |note| {
+                note.last_writer.get_or_insert(newest_writer);
+            });
+        }
     }
 
     fn note_first_write(&mut self, id: ClientId) {
@@ -419,7 +458,7 @@ impl Lane {
     }
 
     fn route_visiting(&mut self, client: Client, waiting: Waiting) {
-        let joined = self.joined(client);
+        let dates = (Some(self.joined(client)), self.note_of(client).and_then(|it| it.last_writer));
         let visit = self.visits.get_mut(&client.volume).expect("or the client would have ended");
         let me = visit.grant.visits.visitor(self.cx.config.id.gateway);
         let may_read = client.state.reads_through_owner() && me.is_some_and(|it| it.is_invited);
@@ -434,8 +473,8 @@ impl Lane {
             self.park(client.volume, waiting);
         } else {
             let is_arriving = client.state == ClientState::New(Reason::Arrival);
-            let joined = (is_arriving && waiting.request != Request::Flush).then_some(joined);
-            visit.submit(&mut self.cx, waiting, joined);
+            let is_judged = is_arriving && waiting.request != Request::Flush;
+            visit.submit(&mut self.cx, waiting, if is_judged { dates } else { (None, None) });
         }
     }
 
@@ -458,15 +497,16 @@ impl Lane {
 
     /// Brings a client's state up to date with its volume's grant.
     fn review(&mut self, id: ClientId) {
-        let Client { volume, origin, state, .. } = self.clients[&id];
-        let joined = self.joined(self.clients[&id]);
+        let client @ Client { volume, origin, state, joined, .. } = self.clients[&id];
+        let (note, here) = (self.note_of(client), self.cx.config.id.gateway);
         let Some(Grant { visits, visiting, generation, volume: spec, .. }) = self.grant_of(volume)
         else {
             return;
         };
-        let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
+        let refused = visits.visitor(here).and_then(|it| it.refused);
         let is_new = matches!(state, ClientState::New(_));
-        let is_overtaken = is_new && joined < visits.least_date(self.cx.config.id.gateway);
+        let is_overtaken = is_new
+            && note.map_or(joined < visits.least_date(here), |it| it.is_overtaken(visits, here));
         if is_overtaken && origin == Origin::Remote {
             return self.dismiss(id);
         }
@@ -499,7 +539,7 @@ impl Lane {
         {
             self.residents.amend(&mut self.cx, (volume, guest), |note| match state {
                 ClientState::Resident(term) => {
-                    (note.generation, note.term) = (generation, Some(term))
+                    (note.generation, note.term, note.last_writer) = (generation, Some(term), None)
                 }
                 ClientState::New(_) => note.generation = generation,
                 // The managers forget a refusal at the next invitation, and its source goes on writing.

@@ -5,7 +5,7 @@
 
 use holdfast_block::VolumeId;
 use holdfast_map::{Endpoint, GatewayId, Grant, Handover, Move, Reason, ShardId};
-use holdfast_wire::relay::{Body, Question, Relay};
+use holdfast_wire::relay::{Answer, Body, Question, Relay};
 use holdfast_wire::{Message, Outgoing};
 
 use super::Lane;
@@ -23,24 +23,37 @@ impl Lane {
                 if let Some(visit) = self.visits.get_mut(&id.volume)
                     && visit.grant.visiting == Some(peer)
                 {
+                    let flush = match answer {
+                        Answer::Flushed { newest_writer } => {
+                            visit.flusher(id).zip(Some(newest_writer))
+                        }
+                        _ => None,
+                    };
                     visit.handle_answer(&mut self.cx, id, answer);
+                    flush.into_iter().for_each(|(client, writer)| self.note_flush(client, writer));
                 }
             }
             Body::Question(question) => {
-                let Some(Volume { grant, stays, usage, .. }) = self.volumes.get(&id.volume) else {
+                let Some(Volume { grant, stays, usage, newest_writer, .. }) =
+                    self.volumes.get(&id.volume)
+                else {
                     return;
                 };
+                // The visitor may not have heard yet.
+                let newest = grant.visits.newest_writer.max(*newest_writer);
+                let is_overtaken = id.last_writer.is_some_and(|it| it < newest)
+                    || id
+                        .joined
+                        .is_some_and(|it| it < newest.max(grant.visits.least_date(peer.gateway)));
                 let may_read = stays.may_read(peer.gateway, &self.cx.config.timing, *usage);
                 if grant.visits.visitor(peer.gateway).is_some()
                     && (may_read || question == Question::Flush)
                     && grant.visits.handover.is_none()
-                    && let Some((caller, request)) = self.proxied.begin((peer, via), id, question)
+                    && let Some((caller, request)) =
+                        self.proxied.begin((peer, via), id, question, newest)
                 {
                     self.with_volume(id.volume, |volume, cx| {
-                        // The visitor may not have heard yet.
-                        let least = volume.grant.visits.least_date(peer.gateway);
-                        let newest = volume.newest_writer.max(least);
-                        if id.joined.is_some_and(|joined| joined < newest) {
+                        if is_overtaken {
                             return caller.answer(cx, Err(Error::Superseded));
                         }
                         volume.submit(cx, caller, Origin::Remote, request);
@@ -152,9 +165,10 @@ impl Lane {
         // After the gateway's restart, QEMU reconnects an idle disk only when the guest next uses it.
         let is_expected = |it: Resident| {
             it.term.is_none()
-                && it.joined >= visits.least_date(me.gateway)
+                && !it.is_overtaken(visits, me.gateway)
                 && !self.is_connected(id, it.guest)
         };
+        let is_of_today = |it: Resident| it.term.is_none() && it.joined == visits.date();
         let residents = || self.residents.of(&self.cx, &visit.grant);
         let is_present = me.is_invited
             && (self.has_client(id, ClientState::reads_through_owner)
@@ -167,7 +181,10 @@ impl Lane {
             None if is_present && visits.is_vacant => {
                 Some(Move::Ask(Handover { to: me.gateway, reason: Reason::Vacancy, asker: None }))
             }
-            None if is_present && !me.is_present => Some(Move::Present),
+            // It moves the date on, or a guest that starts later could share this one's.
+            None if is_present && (!me.is_present || residents().any(is_of_today)) => {
+                Some(Move::Present)
+            }
             None if !is_present && me.is_present => Some(Move::Absent),
             None => is_idle.then_some(Move::Leave),
         }
@@ -214,6 +231,8 @@ impl Lane {
         self.cx.rare.count(if is_back { Rare::VolumeTakenBack } else { Rare::VolumeMovedHere });
         self.review_clients(id);
         self.count_remote_clients(id);
-        visit.end(&mut self.cx).into_iter().for_each(|waiting| self.route(waiting));
+        // What was being asked of the last owner came before all that is parked.
+        let unanswered = visit.end(&mut self.cx).into_iter().chain(self.parked.take(id));
+        unanswered.for_each(|waiting| self.route(waiting));
     }
 }

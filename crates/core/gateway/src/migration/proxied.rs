@@ -20,6 +20,7 @@ struct ProxiedRequest {
     id: QuestionId,
     /// The shard through which it was last asked.
     via: ShardId,
+    newest_writer: u64,
 }
 
 #[derive(Default)]
@@ -36,6 +37,7 @@ impl ProxiedRequests {
         (visitor, via): (LaneId, ShardId),
         id: QuestionId,
         question: Question,
+        newest_writer: u64,
     ) -> Option<(Caller, Request)> {
         let mut proxied = self.under_way.values_mut();
         if let Some(same) = proxied.find(|it| (it.visitor, it.id) == (visitor, id)) {
@@ -51,7 +53,8 @@ impl ProxiedRequests {
         let busy = self.under_way.values().filter(|it| it.id.volume == id.volume).count();
         (busy < MOST_FOR_A_VOLUME).then(|| {
             self.last_tag += 1;
-            self.under_way.insert(self.last_tag, ProxiedRequest { visitor, id, via });
+            self.under_way
+                .insert(self.last_tag, ProxiedRequest { visitor, id, via, newest_writer });
             (Caller::Visitor(self.last_tag), request)
         })
     }
@@ -60,7 +63,9 @@ impl ProxiedRequests {
         while let Some((tag, result)) = cx.for_visitors.pop_front() {
             let proxied_request = self.under_way.remove(&tag).expect("a request is answered once");
             let answer = match result {
-                Ok(Answer::Done) => relay::Answer::Flushed,
+                Ok(Answer::Done) => {
+                    relay::Answer::Flushed { newest_writer: proxied_request.newest_writer }
+                }
                 Ok(Answer::Data(bytes)) => {
                     relay::Answer::Data { checksum: cx.config.key.of_bytes(&bytes), bytes }
                 }

@@ -26,7 +26,7 @@ struct Note {
 enum Presence {
     /// It has connected to this process, and the note says whether it has hung up since.
     Seen,
-    /// It was connected to an earlier process, and will connect to this one when it needs to.
+    /// It was connected to an earlier process, or has been cut off. It will connect when it needs to.
     Expected,
     /// Likewise, but it is not known to reconnect.
     Unexpected,
@@ -50,6 +50,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
         has_hung_up: false,
         may_return: false,
         has_waited: false,
+        last_writer: None,
     }
 }
 
@@ -244,10 +245,18 @@ impl Residents {
         }
     }
 
+    /// The guest is about to lose a connection that it still wants.
+    pub fn expect(&mut self, cx: &Context, key: (VolumeId, GuestId)) {
+        if !cx.host.program(key.1).is_ok_and(|it| it == Program::Other) {
+            self.0.entry(key).and_modify(|note| note.presence = Presence::Expected);
+        }
+    }
+
     /// The guest has closed its last connection. Unless it is known to carry on with the same disk,
     /// its next connection is a new job.
     pub fn hang_up(&mut self, cx: &mut Context, key: (VolumeId, GuestId)) {
         match cx.host.program(key.1) {
+            _ if self.0.get(&key).is_some_and(|note| note.presence == Presence::Expected) => {}
             Ok(Program::Other) => self.remove(cx, key),
             _ => self.amend(cx, key, |it| it.has_hung_up = true),
         }

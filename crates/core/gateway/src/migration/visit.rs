@@ -15,7 +15,7 @@ use super::Waiting;
 use crate::config::pause_after;
 use crate::context::{Alarm, Context, Rare, RouteUser, Sleeper};
 use crate::volume::{checked_range, status_range};
-use crate::{Answer, Error, MAX_DATA_BYTES, Request, Span};
+use crate::{Answer, ClientId, Error, MAX_DATA_BYTES, Request, Span};
 
 /// How many questions the owner is asked at once.
 const WINDOW: usize = 8;
@@ -37,8 +37,9 @@ pub struct Visit {
 
 struct Relayed {
     waiting: Waiting,
-    /// As in [`QuestionId`].
+    /// These two are as in [`QuestionId`].
     joined: Option<u64>,
+    last_writer: Option<u64>,
     /// A long read takes several questions.
     gathered: Vec<u8>,
     asking: Option<Asking>,
@@ -120,7 +121,12 @@ impl Visit {
     }
 
     /// Takes anything but a write.
-    pub fn submit(&mut self, cx: &mut Context, waiting: Waiting, joined: Option<u64>) {
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        waiting: Waiting,
+        (joined, last_writer): (Option<u64>, Option<u64>),
+    ) {
         assert!(!waiting.request.is_write(), "a visitor keeps no data");
         let spec = &self.grant.volume;
         let checked = match waiting.request {
@@ -134,7 +140,7 @@ impl Visit {
         if let Err(error) = checked {
             return waiting.caller.answer(cx, Err(error));
         }
-        let relayed = Relayed { waiting, joined, gathered: Vec::new(), asking: None };
+        let relayed = Relayed { waiting, joined, last_writer, gathered: Vec::new(), asking: None };
         self.used_bytes += relayed.waiting.cost_bytes();
         self.queue.push_back(relayed);
         self.ask(cx, |_| false);
@@ -156,8 +162,8 @@ impl Visit {
                 let again_at = cx.now + pause_after(cx.now - since).max(cx.config.timing.doubt);
                 relayed.asking = Some(Asking { number, since, again_at });
                 if let Some((_, site)) = carrier {
-                    let id =
-                        QuestionId { volume, start: self.start, number, joined: relayed.joined };
+                    let Relayed { joined, last_writer, .. } = *relayed;
+                    let id = QuestionId { volume, start: self.start, number, joined, last_writer };
                     cx.outbox.messages.push_back(Outgoing {
                         to: Endpoint::Shard(site.shard),
                         address: Some(site.address),
@@ -204,12 +210,22 @@ impl Visit {
         self.ask(cx, |asking| asking.again_at <= now);
     }
 
-    pub fn handle_answer(&mut self, cx: &mut Context, id: QuestionId, answer: relay::Answer) {
+    fn position_of(&self, id: QuestionId) -> Option<usize> {
         let is_meant = |relayed: &Relayed| {
             let Some(asking) = relayed.asking else { return false };
             (self.start, asking.number) == (id.start, id.number)
         };
-        let Some(position) = self.queue.iter().take(WINDOW).position(is_meant) else { return };
+        self.queue.iter().take(WINDOW).position(is_meant)
+    }
+
+    /// Who is waiting for this question, if it is a flush.
+    pub fn flusher(&self, id: QuestionId) -> Option<ClientId> {
+        let Waiting { caller, request } = &self.queue[self.position_of(id)?].waiting;
+        (*request == Request::Flush).then_some(caller.client)
+    }
+
+    pub fn handle_answer(&mut self, cx: &mut Context, id: QuestionId, answer: relay::Answer) {
+        let Some(position) = self.position_of(id) else { return };
         let relayed = &mut self.queue[position];
         let result = match (relayed.question(), answer) {
             (Question::Read { length, .. }, relay::Answer::Data { bytes, checksum })
@@ -228,7 +244,7 @@ impl Visit {
                 let span = |(length, hole)| Span { length, hole };
                 Ok(Answer::Status(spans.into_iter().map(span).collect()))
             }
-            (Question::Flush, relay::Answer::Flushed) => Ok(Answer::Done),
+            (Question::Flush, relay::Answer::Flushed { .. }) => Ok(Answer::Done),
             (_, relay::Answer::Damaged) => Err(Error::Damaged),
             (_, relay::Answer::Overtaken) => Err(Error::Superseded),
             _ => return,

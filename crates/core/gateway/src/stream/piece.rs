@@ -23,6 +23,8 @@ pub struct Piece {
     pub bad_answers: u8,
     /// It began as a patch.
     pub merged: bool,
+    /// As a patch it was sent on an earlier stream, where it may have taken effect.
+    pub is_repeat: bool,
     /// Only for work that reads, and for zeros until a clone's parents have been asked about them.
     pub beneath: Option<Arc<Beneath>>,
     /// A clone's parents are being asked what they have in its place.
@@ -127,6 +129,7 @@ impl Piece {
             work,
             bad_answers: 0,
             merged: false,
+            is_repeat: false,
             beneath,
             awaits_parents: false,
             covers_parents: false,

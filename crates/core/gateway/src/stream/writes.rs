@@ -31,6 +31,8 @@ struct Unsaved {
     debt: Debt,
     /// Only one that is [`Ack::Insisted`] outlives a refusal.
     was_refused: bool,
+    /// It was sent on an earlier stream too. It may have taken effect there, even if it is now refused.
+    is_repeat: bool,
     /// These two are of its latest sending.
     number: u64,
     sent_at: Time,
@@ -99,7 +101,7 @@ impl Unsaved {
 
 impl Writes {
     pub fn inherit(&mut self, Recovered { extent, contents, kept }: Recovered) {
-        self.push(extent, (contents, None), None, Debt::Durability(kept));
+        self.push(extent, (contents, None), None, Debt::Durability(kept), true);
         self.is_written = true;
     }
 
@@ -109,14 +111,26 @@ impl Writes {
         (contents, merge): (Contents, Option<Box<Merge>>),
         proof: Option<Arc<CopyProof>>,
         debt: Debt,
+        is_repeat: bool,
     ) {
         let (was_refused, number, sent_at) = (false, 0, Time(0));
-        let write = Unsaved { extent, contents, merge, proof, debt, was_refused, number, sent_at };
+        let write = Unsaved {
+            extent,
+            contents,
+            merge,
+            proof,
+            debt,
+            was_refused,
+            is_repeat,
+            number,
+            sent_at,
+        };
         self.queue.insert(self.queue.len() - self.postponed, write);
     }
 
     /// Forgets all that the last stream said, and the patches that it had not merged.
     pub fn rewind(&mut self) {
+        self.queue.range_mut(..self.sent).for_each(|write| write.is_repeat = true);
         self.queue.retain(|write| write.merge.is_none());
         self.window.reopen(self.unheld_blocks);
         self.word.forget_check();
@@ -201,7 +215,8 @@ impl Writes {
     ) {
         assert!(self.all_sent(), "a new write must not overtake a resend");
         assert!(!self.overlaps_postponed(piece.extent), "a write passed one that it overlaps");
-        self.push(piece.extent, contents, piece.proof.clone(), Debt::Answer(piece.request, ack));
+        let debt = Debt::Answer(piece.request, ack);
+        self.push(piece.extent, contents, piece.proof.clone(), debt, piece.is_repeat);
         self.transmit(cx, channel);
     }
 
@@ -359,7 +374,7 @@ impl Writes {
             // It keeps its place before all that is unsent, where its own higher layers may be.
             self.queue.insert(self.sent, Unsaved { was_refused: true, ..write });
         } else {
-            outstanding.requests.refuse(cx, request, extent);
+            outstanding.requests.refuse(cx, request, extent, write.is_repeat);
         }
         Ok(Some(extent))
     }

@@ -162,7 +162,7 @@ struct Pending {
 
 struct WriteProgress {
     layer: Arc<LayerId>,
-    /// Some piece has taken effect.
+    /// Some piece has taken effect, or may have.
     has_begun: bool,
     refused: Vec<Range<u64>>,
 }
@@ -281,13 +281,15 @@ impl Requests {
         self.finish(cx, key, result);
     }
 
-    /// Finishes a piece of a write, for which there was no space.
-    pub fn refuse(&mut self, cx: &mut Context, key: RequestKey, piece: Extent) {
+    /// Finishes a piece of a write, for which there was no space. If it `is_repeat`, there may have
+    /// been space the first time.
+    pub fn refuse(&mut self, cx: &mut Context, key: RequestKey, piece: Extent, is_repeat: bool) {
         let pending = &mut self.pending[key.0];
         let first = piece.object.volume_block(piece.first);
         let last = first + u64::from(piece.count) - 1;
         let bytes = pending.overlap(first).start..pending.overlap(last).end;
-        if let Some(WriteProgress { refused, .. }) = pending.progress.as_deref_mut() {
+        if let Some(WriteProgress { refused, has_begun, .. }) = pending.progress.as_deref_mut() {
+            *has_begun |= is_repeat;
             // It may have been sent to several layers, and cut up in the same way for each.
             let is_new = !refused.iter().any(|it| it.contains(&bytes.start));
             match refused.last_mut() {

@@ -572,14 +572,96 @@ fn a_destination_that_has_waited_is_overtaken_by_one_that_has_its_sources_date()
     assert!(is_refused || step(&second) != Some(Move::Yield), "a stale guest takes the volume");
 }
 
-/// The guest has passed through it without writing, and has written at a destination that was started
-/// earlier. That looks just like a guest that comes from there.
+/// The guest passes through it without writing, and writes at a destination that was started earlier.
+/// The flush is QEMU's, as the guest leaves. The record has yet to name the writer before it.
+#[test]
+fn a_destination_that_has_flushed_is_overtaken_by_any_other_writer() {
+    for (restarts, newest_writer) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let mut rig = with_arrival(Origin::Local(NEWCOMER));
+        for newest_writer in [1, newest_writer] {
+            let tag = rig.begin(Request::Flush);
+            let id = rig.relayed.pop().unwrap().id;
+            relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed { newest_writer }));
+            assert_eq!(rig.answer(tag), DONE);
+        }
+        rig.begin(read(0));
+        assert_eq!(rig.relayed.pop().unwrap().id.last_writer, Some(1));
+        if restarts {
+            rig.kill();
+        }
+        change_visits(&mut rig, |grant| grant.visits.newest_writer = newest_writer);
+        let answer = ask_anew(&mut rig, NEWCOMER, write(0, 1));
+        assert_eq!(answer, SUPERSEDED.filter(|_| newest_writer == 2));
+    }
+}
+
+#[test]
+fn an_owner_tells_a_flush_its_newest_writer_and_holds_the_guests_reads_to_that() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    hand_over(&mut rig, HERE);
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.save();
+    let mut ask = |number, last_writer, question| {
+        let id = QuestionId { volume: VOLUME, start: 1, number, joined: Some(9), last_writer };
+        relay_from(&mut rig, THERE, id, Body::Question(question));
+        rig.relayed.pop().unwrap().body
+    };
+    let flushed = Body::Answer(relay::Answer::Flushed { newest_writer: 2 });
+    assert_eq!(ask(1, None, Question::Flush), flushed);
+    for writer in [1, 2] {
+        let answer = ask(1 + writer, Some(writer), Question::Read { offset: 0, length: 512 });
+        assert_eq!(answer == Body::Answer(relay::Answer::Overtaken), writer == 1);
+    }
+}
+
+/// The same story over vhost-user, with a guest that was paused all the while, so that there is no flush.
+/// That looks just like a guest that comes from the earlier destination.
 #[test]
 #[should_panic(expected = "a stale guest takes the volume")]
 fn known_bug_a_source_that_was_started_after_its_destination_can_be_continued() {
     let mut rig = with_arrival(Origin::Local(NEWCOMER));
     change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
     assert!(rig.ask(write(0, 1)) == SUPERSEDED, "a stale guest takes the volume");
+}
+
+/// The lane plays the owner, which has lost touch with the managers, and then the destination's gateway. The
+/// migrated guest is idle when another is booted at the owner. An operator then forces the volume across.
+#[test]
+#[should_panic(expected = "a stale guest goes on")]
+fn known_bug_a_writer_that_the_managers_never_hear_of_overtakes_nobody() {
+    let mut owner = Rig::new();
+    ask_for_volume(&mut owner, Reason::Arrival);
+    change_visits(&mut owner, |grant| {
+        (grant.visits.handover, grant.visits.visitors[0].is_present) = (None, true);
+    });
+    owner.managers_up = false;
+    owner.lane.connect(SECOND, VOLUME, Origin::Local(GuestId(79))).unwrap();
+    let tag = owner.submit_as(SECOND, write(0, 1));
+    owner.settle();
+    owner.save();
+    let has_written = owner.answer(tag) == DONE;
+
+    let mut destination = with_arrival(Origin::Local(NEWCOMER));
+    change_visits(&mut destination, |grant| {
+        (grant.generation, grant.visiting, grant.visits.visitors) = (3, None, vec![]);
+        grant.visits.terms = Terms { first: 3, current: 3, previous: None };
+    });
+    assert!(!has_written || destination.ask(write(0, 2)) != DONE, "a stale guest goes on");
+}
+
+/// Its guest is still at another visitor, which has not written. It gets the volume because their source has
+/// ended, and loses it at that guest's first write.
+#[test]
+#[should_panic(expected = "a rightful guest gets errors")]
+fn known_bug_a_destination_that_has_the_volume_before_its_guest_is_refused() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    hand_over(&mut rig, HERE);
+    ask_for_volume(&mut rig, Reason::Arrival);
+    hand_over(&mut rig, THERE);
+    rig.begin(write(0, 1));
+    // An owner that has taken a write gives the volume back to nobody.
+    let is_returning = matches!(step(&rig), Some(Move::Ask(it)) if it.reason == Reason::Return);
+    assert!(!is_returning, "a rightful guest gets errors");
 }
 
 /// Its source has gone on, and has written. The host is then invited anew, and its gateway restarts.
@@ -595,4 +677,35 @@ fn a_destination_that_has_been_turned_down_stays_so() {
     change_visits(&mut rig, |grant| grant.visits.visitors[0].refused = None);
     rig.kill();
     assert!(ask_anew(&mut rig, NEWCOMER, write(0, 1)) == SUPERSEDED, "a stale guest asks again");
+}
+
+/// The destination of a migration that failed is still running. A guest that boots at the owner must
+/// not get the date of the next, or its writes would not overtake that one.
+#[test]
+fn every_destination_moves_the_date_on_before_it_is_greeted() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    let report_presence = |rig: &mut Rig, client| {
+        assert_eq!((step(rig), rig.lane.is_unannounced(client)), (Some(Move::Present), true));
+        change_visits(rig, |grant| grant.visits.visitors[0].is_present = true);
+        assert_eq!((step(rig), rig.lane.is_unannounced(client)), (None, false));
+    };
+    report_presence(&mut rig, CLIENT);
+    rig.lane.connect(SECOND, VOLUME, Origin::Local(GuestId(79))).unwrap();
+    assert!(!rig.lane.is_unannounced(CLIENT));
+    report_presence(&mut rig, SECOND);
+}
+
+#[test]
+fn a_guest_that_the_gateway_has_cut_off_has_not_hung_up() {
+    for program in PROGRAMS {
+        let mut rig = Rig::new();
+        rig.host.set_program(GUEST, program);
+        rig.lane.cut_off(CLIENT);
+        change_visits(&mut rig, |grant| grant.releasing = true);
+        let is_new_job = program == Program::Other;
+        assert_eq!(rig.state() == VolumeState::Released, is_new_job, "{program:?}");
+        attach_anew(&mut rig, VOLUME);
+        let answer = if is_new_job { filled(0) } else { BARRED };
+        assert_eq!(ask_anew(&mut rig, GUEST, read(0)), answer, "{program:?}");
+    }
 }

@@ -168,7 +168,8 @@ fn an_invitation_runs_out_after_a_day_of_writes_whatever_the_visitor_says() {
 }
 
 fn is_read_for_visitor(rig: &mut Rig) -> bool {
-    let id = QuestionId { volume: VOLUME, start: 1, number: rig.now.0, joined: None };
+    let id =
+        QuestionId { volume: VOLUME, start: 1, number: rig.now.0, joined: None, last_writer: None };
     relay_from(rig, THERE, id, Body::Question(Question::Read { offset: 0, length: 512 }));
     rig.relayed.pop().is_some()
 }
@@ -316,10 +317,10 @@ fn a_visitors_flush_waits_for_the_owner() {
         &mut rig,
         THERE,
         QuestionId { start: id.start + 1, ..id },
-        Body::Answer(relay::Answer::Flushed),
+        Body::Answer(relay::Answer::Flushed { newest_writer: 0 }),
     );
     assert_eq!(rig.answer(tag), None);
-    relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed));
+    relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed { newest_writer: 0 }));
     assert_eq!(rig.answer(tag), DONE);
 }
 
@@ -327,7 +328,8 @@ fn a_visitors_flush_waits_for_the_owner() {
 fn an_owner_answers_only_its_visitors_and_only_until_it_is_asked_to_yield() {
     let mut rig = Rig::new();
     let answers = |rig: &mut Rig, gateway| {
-        let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None };
+        let id =
+            QuestionId { volume: VOLUME, start: 1, number: 1, joined: None, last_writer: None };
         relay_from(rig, gateway, id, Body::Question(Question::Read { offset: 0, length: 512 }));
         rig.relayed.pop().is_some()
     };
@@ -382,7 +384,7 @@ fn a_relayed_flush_goes_by_no_report_that_may_have_lain_in_a_socket() {
     change_visits(&mut rig, |grant| grant.visits.visitors[0].is_present = false);
     assert_eq!(rig.ask(write(0, 1)), DONE);
     rig.groups[0].is_alone = true;
-    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None };
+    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None, last_writer: None };
     relay_from(&mut rig, THERE, id, Body::Question(Question::Flush));
     rig.save();
     assert!(rig.relayed.is_empty());
@@ -403,4 +405,43 @@ fn a_receipt_is_not_kept_while_the_volume_is_away() {
     hand_over(&mut rig, HERE);
     let open = stream::Request::Open { saved: SavedReceipt::NONE, handed_over: true };
     assert_eq!(rig.groups[0].inbox[0].request, open);
+}
+
+#[test]
+fn a_read_that_the_last_owner_left_unanswered_comes_before_a_later_write() {
+    let mut rig = destination();
+    let [earlier, later] = [read(0), write(0, 1)].map(|it| rig.begin(it));
+    hand_over(&mut rig, HERE);
+    rig.save();
+    assert_eq!([earlier, later].map(|it| rig.answer(it)), [filled(0), DONE]);
+}
+
+/// Its guest runs at the destination, and does not write. If no note is left, the source may have
+/// been one that is about to reconnect, or to boot again.
+#[test]
+fn a_volume_follows_its_guest_although_the_source_ended_while_its_gateway_was_down() {
+    for has_rebooted in [false, true] {
+        let mut rig = Rig::new();
+        ask_for_volume(&mut rig, Reason::Arrival);
+        change_visits(&mut rig, |grant| {
+            (grant.visits.handover, grant.visits.visitors[0].is_present) = (None, true);
+            grant.visits.visitors[0].extensions = 9;
+        });
+        rig.host.end_guest(GUEST);
+        if has_rebooted {
+            (rig.host, rig.tenure.since) = (Default::default(), 2);
+        }
+        rig.kill();
+        if has_rebooted {
+            rig.pass(590_000);
+            assert!(step(&rig) != Some(Move::Vacant));
+        }
+        rig.pass(20_000);
+        assert_eq!(step(&rig), Some(Move::Vacant));
+        change_visits(&mut rig, |grant| {
+            grant.visits.handover =
+                Some(Handover { to: THERE, reason: Reason::Vacancy, asker: None });
+        });
+        assert_eq!(step(&rig), Some(Move::Yield));
+    }
 }

@@ -595,7 +595,7 @@ fn a_visitors_read_waits_for_a_write_that_is_half_done() {
     let visits = asked.grant.unwrap().visits;
     let mut rig = orphaned(false);
     change_visits(&mut rig, |grant| grant.visits.visitors = visits.visitors);
-    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None };
+    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None, last_writer: None };
     let question = Body::Question(Question::Read { offset: FAR * BLOCK, length: 512 });
     relay_from(&mut rig, THERE, id, question.clone());
     assert!(rig.relayed.is_empty(), "it has seen bytes that will change");
@@ -669,4 +669,31 @@ fn a_failed_neighbour_does_not_make_a_finished_write_take_effect_again() {
     assert_eq!(as_tool(&mut rig, bytes(0, 1 << 20, 3)), Some(Err(Error::NoSpace)));
     assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
     assert!(rig.ask(read(FAR)) == filled(2), "a write took effect twice, over a saved one");
+}
+
+/// One half takes effect, but its stream ends before the lane has heard so. Then both drives are full.
+#[test]
+fn a_write_may_be_half_done_although_all_its_pieces_are_refused() {
+    for request in [across_groups(1), bytes(FAR * BLOCK - BLOCK + 512, 2 * BLOCK_BYTES - 512, 1)] {
+        let mut rig = Rig::new();
+        (rig.rests, rig.groups[1].full) = (Some([].into()), true);
+        let tag = rig.submit_as(CLIENT, request.clone());
+        rig.collect();
+        assert!(rig.groups[0].step());
+        rig.groups[0].harden(usize::MAX);
+        rig.groups[0].outbox.clear();
+        rig.groups[0].cut_power();
+        rig.groups[0].full = true;
+        assert_eq!(rig.answer(tag), Some(Err(Error::NoSpace)));
+        rig.change_grant(snapshot);
+        rig.pass(3000);
+        assert_eq!(report(&rig).vacated_below, LayerId(0), "a snapshot has half of the write");
+
+        rig.rests = Some([].into());
+        rig.groups.iter_mut().for_each(|group| group.full = false);
+        let tag = rig.begin(request);
+        (0..2).for_each(|_| rig.save());
+        assert_eq!(rig.answer(tag), DONE);
+        assert!(rig.groups[0].durable.contains_key(&(FAR - 1)) && in_snapshot(&rig, [FAR]) == [1]);
+    }
 }

@@ -60,7 +60,11 @@ fn bar_line(guest: GuestId, name: &str) -> String {
 
 fn resident_line(resident: Resident) -> String {
     let Resident { volume, guest, name, snapshot, tenure, joined, generation, .. } = resident;
-    let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
+    let term = match (resident.term, resident.last_writer) {
+        (Some(term), _) => term.to_string(),
+        (None, Some(writer)) => format!("after{writer}"),
+        (None, None) => "new".to_owned(),
+    };
     let Resident { has_written, has_hung_up, may_return, has_waited, .. } = resident;
     let (guest, volume, name) = (guest.0, volume.0, name.as_str());
     format!(
@@ -72,14 +76,18 @@ fn resident_line(resident: Resident) -> String {
 fn resident_in(line: &str) -> Option<Resident> {
     let mut parts = line.strip_suffix(".resident")?.splitn(12, '.');
     let mut number = || parts.next()?.parse().ok();
+    let (guest, volume) = (GuestId(number()?), VolumeId(number()?));
+    let [snapshot, tenure, joined, generation] = [number()?, number()?, number()?, number()?];
+    let term = parts.next()?;
     Some(Resident {
-        guest: GuestId(number()?),
-        volume: VolumeId(number()?),
-        snapshot: number()?,
-        tenure: number()?,
-        joined: number()?,
-        generation: number()?,
-        term: number(),
+        guest,
+        volume,
+        snapshot,
+        tenure,
+        joined,
+        generation,
+        term: term.parse().ok(),
+        last_writer: term.strip_prefix("after").and_then(|it| it.parse().ok()),
         has_written: parts.next()?.parse().ok()?,
         has_hung_up: parts.next()?.parse().ok()?,
         may_return: parts.next()?.parse().ok()?,
@@ -138,7 +146,7 @@ impl SharedHost {
         let (memory, ledger) = open_ledger(&dir, &names).map_err(GatewayError::at(&dir))?;
         let residents = ledger.after("").iter().filter_map(|it| resident_in(it)).collect();
         let regions: BTreeSet<_> = ids.map(VolumeId).chain(ledger.volumes()).collect();
-        let host = Self {
+        Ok(Self {
             place: GatewayId::named(&format!("{device}:{}", path.display())).0,
             incarnation: Incarnation {
                 boot: GatewayId::named(boot.trim()).0,
@@ -151,9 +159,7 @@ impl SharedHost {
             ledger: Arc::new(ledger),
             residents: Arc::new(Mutex::new(residents)),
             _lock,
-        };
-        host.forget_dead_guests();
-        Ok(host)
+        })
     }
 
     /// Leaves nothing behind unless it is still needed, as the directory's identity always is.
@@ -304,9 +310,16 @@ mod tests {
             has_hung_up: false,
             may_return: true,
             has_waited: false,
+            last_writer: Some(4),
         };
         assert_eq!(resident_in(&resident_line(new)), Some(new));
-        let resident = Resident { term: Some(9), has_written: true, has_hung_up: true, ..new };
+        let resident = Resident {
+            term: Some(9),
+            last_writer: None,
+            has_written: true,
+            has_hung_up: true,
+            ..new
+        };
         host.put_resident(None, new).unwrap();
         host.put_resident(Some(new), resident).unwrap();
         drop((region, host));

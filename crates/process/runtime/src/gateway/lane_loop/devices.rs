@@ -245,6 +245,7 @@ impl LaneLoop {
                 let (listed_to_notify, pins) = Default::default();
                 let served = Served { device, volume, attention, listed_to_notify, pins };
                 self.devices.all.insert(token, served);
+                self.hold_if_unannounced(token);
             }
             Err(error) => {
                 self.volumes.entry(volume).and_modify(|it| _ = it.connections.remove(&token));
@@ -255,10 +256,11 @@ impl LaneLoop {
 
     /// Obeys control messages, and lists for a turn the devices that have requests.
     pub(super) fn attend_devices(&mut self, now: Time) {
-        let Self { devices, to_read, .. } = self;
+        let Self { devices, to_read, unannounced, .. } = self;
         if devices.retry_at.take_if(|at| *at <= now).is_some() {
             devices.retry(now);
         }
+        devices.to_converse.retain(|token| !unannounced.contains(token));
         for token in mem::take(&mut devices.to_converse) {
             let has_more = devices.with(token, |served| {
                 served.device.converse().inspect(|_| served.drop_idle_pins())
@@ -337,6 +339,7 @@ impl LaneLoop {
             {
                 let volume = &export_of(&self.volumes, &self.ended, (token, served.volume)).name;
                 tracing::warn!(volume, "closing a vhost-user connection: {error}");
+                self.lane.cut_off(client(token));
             }
             self.close(token);
         }

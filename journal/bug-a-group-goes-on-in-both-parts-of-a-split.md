@@ -51,3 +51,5 @@ A manager now keeps such a proposal for those 100 ms, and looks again with each 
   of a cluster it waits three seconds for the casting vote. The test is `a_new_group_does_not_first_serve_in_both_halves`, with `new-group-serves-in-both-halves`.
 - When the split ended, the rivals' reports counted as their having been heard, although the same reports cast doubt on the map. A survivor that asked before etcd had settled that doubt was let go on.
   Nothing now rules out a fork while a doubt is open. The test is `the_reports_that_end_a_split_do_not_release_a_survivor`, with `doubted-reports-release-a-survivor`.
+
+**The review of those three** found that a witness was still kept if one proposal both counted it and dropped the copy. It no longer is (`a_witness_is_not_kept_by_being_counted…`). The other two held.

@@ -28,6 +28,9 @@ endorse as real ones do. `a_manager_that_has_restarted_on_this_side…` has a se
 Three older planted bugs were hidden for the same reason, so their tests are now played with two managers there as well. `peering/tests.rs` has the primary's side, and
 `testing/model/tests/splits.rs` fails without any one rule. The planted bugs are `survivor-needs-every-manager`, `one-manager-endorses-a-drop`, `half-of-the-drives-endorse-a-drop` and `served-drop-is-endorsed-again`.
 
+**The review** tried, by reading, to have an activated copy vouch for a drop that was never endorsed, and to stall a group. Both held, and the changed tests were as strict as before. It found that a
+rebuild of the map trusted a record which had never served, as it also did a held survivor's.
+
 ## What is left
 
 The same stall comes if two of three managers are silent, or restart, together with the two copies. L6 allows for only one, but L4 has no such limit, so it is a known issue

@@ -48,7 +48,8 @@ impl GroupRecord {
         let old = previous.present_terms().filter(|term| term.since <= self.served_in);
         // A dropped member may still take a witness for a mere standby, which would be no rival.
         let is_a_standby = previous.member(drive).is_none();
-        let stays = |&it: &DriveId| self.counts(it) || (is_a_standby && self.awaits(it));
+        let is_a_copy = |it| previous.counts(it) && self.counts(it);
+        let stays = |&it: &DriveId| is_a_copy(it) || (is_a_standby && self.awaits(it));
         let kept = Vec::from_iter(old.map(|term| term.drive).filter(stays));
         self.unannounced |= dropped.len() > 1 || !self.suffices(&kept);
         self.last_drop = (!self.unannounced).then_some(Dropped { drive, since: self.config });
@@ -106,6 +107,13 @@ mod tests {
         let recruited = count(&count(&growing(), &[2, 3], 1), &[2, 3, 4], 2);
         assert!(count(&recruited, &[3, 4], 2).unannounced);
         assert!(!count(&recruited, &[2, 3], 2).unannounced);
+    }
+
+    #[test]
+    fn a_witness_is_not_kept_by_being_counted_in_the_very_change_that_drops_a_copy() {
+        let mut witnessed = count(&growing(), &[2, 3], 1);
+        witnessed.witnesses.push(crate::Witness { drive: DriveId(4), since: witnessed.config });
+        assert!(count(&witnessed, &[3, 4], witnessed.config).unannounced);
     }
 
     /// Managers rely on this when they help the survivor of two drives. Drive 2 hears of no change here,

@@ -133,6 +133,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
+- [A drive that went dark during its drain was given up](bug-drain-gives-up-a-drive-that-goes-dark.md)
+- [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)

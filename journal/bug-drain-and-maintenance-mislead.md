@@ -26,4 +26,8 @@ is accepted and the rack returns, its copies may have nowhere to go. `status` th
 
 **The review** found that a manager took a drive for dead after one second, when not every running server need have reported. It now waits for three.
 
+**A fifth case**, found later by reading. `status` said "nowhere to go. Add drives" while a drain's own moves were under way, if the balancer had work too, and for as long as that was paused. It now says so only when nothing
+is moving. And a move whose new drive could not be reached waited without a named cause, so `status` now names the drives that are making new copies. The test is
+`status_says_what_a_drain_waits_for_while_its_copies_are_being_made`, with the planted bug `moving-drain-has-nowhere-to-go`.
+
 **The script** was kept in 3 runs of 3.

@@ -37,7 +37,7 @@ recruit that becomes a witness now has that recruit answer first.
 and reads go on. Those are the writes of the last moment, or of the last second if the survivor has restarted. The survivor cannot tell whether the write was saved, so it also waits
 when going on would have been harmless. If only one of the copies that return lacks the write, it takes `trust-survivor`, as it always has with two voters. Otherwise there is one more round of pulls, for blocks that were about to be pulled anyway. The wire protocol and the map changed.
 
-**What is left.** A drive that goes dark while it is being drained counts as given up. A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
+**What is left.** A drive that went dark while it was being drained [used to count as given up](bug-drain-gives-up-a-drive-that-goes-dark.md). A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
 write that it loses on every drive.
 
 **The review** rotted only a part of the tail, brought the other drives back in any order, and restarted servers meanwhile. None of 80 seeds lost a block, and 44 of them met the damage. With `tail-is-not-checked`, 7 of 20 did.

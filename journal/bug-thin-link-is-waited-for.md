@@ -45,6 +45,18 @@ The scripted test is `a_copy_that_was_called_back_is_not_dropped_again_beside_an
 
 **The review** of this fix and the one before was by reading only. It looked for a probation that passes to and fro, and found none.
 
+## A cured server's drives were convicted on its old evidence
+
+**How it showed.** In seeds 10 and 46 of `strained`, a cured server's probation was cut short, and one of its drives was at once put on probation in its turn. That cost its groups two more changes of members, and
+left the test no slack. `drain --cancel` on a server did the same.
+
+**The cause.** A server that pauses is late in its drives too. Its notice covers them. Once that had gone, old evidence was kept from convicting the server again, but not its drives or the paths to it.
+
+**The fix.** Evidence that was held against a server is old for whatever that server's limp would explain. The test is `the_drives_of_a_server_that_is_let_back_are_not_convicted_on_its_old_evidence`, with the planted bug
+`old-evidence-convicts-a-drive`. The simulator's test is unchanged.
+
+**The cost.** A drive that really limps, in a server whose probation was cut short, is counted for up to 13 s.
+
 ## A thin link that passed for a path for ever
 
 **How it showed.** In seed 9200816 of `limp`, a server was dropped from all its groups within a second, and every one was then led from the same rack. Guests were served, but those groups stayed on two copies and a witness, and were never rebuilt.

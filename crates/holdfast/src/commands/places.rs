@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use holdfast_manager::api::{Place, PlaceKind};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
@@ -99,7 +99,7 @@ impl Drain {
         let place = client.drain(&place)?;
         eprintln!("Draining {place}. `holdfast status` shows how far it has got.");
         if self.wait {
-            await_drain(&client, &place, self.timeout)?;
+            await_drain(&client, &place, self.timeout, false)?;
         }
         Ok(())
     }
@@ -109,7 +109,7 @@ impl Remove {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         let client = Client::new(&ClusterFile::find(cluster)?);
         let place = client.drain(&self.target.place())?;
-        await_drain(&client, &place, self.timeout)?;
+        await_drain(&client, &place, self.timeout, true)?;
         eprintln!("Removed {}. It can be switched off and taken away.", client.remove(&place)?);
         Ok(())
     }
@@ -142,9 +142,29 @@ impl Balancer {
     }
 }
 
-fn await_drain(client: &Client, place: &Place, timeout: Option<Duration>) -> Result<()> {
-    client.wait_drained(place, timeout.unwrap_or(Duration::MAX), countdown("copies left"))?;
-    eprintln!("Nothing is left on {place}.");
+/// Fails if the place may have the last copy of a block, unless it is to be removed and `status` said so
+/// from the start. Otherwise the operator has not chosen to give that block up.
+fn await_drain(
+    client: &Client,
+    place: &Place,
+    timeout: Option<Duration>,
+    is_removal: bool,
+) -> Result<()> {
+    let (mut count, mut at_first, mut at_last) = (countdown("copies left"), None, false);
+    client.wait_drained(place, timeout.unwrap_or(Duration::MAX), |drain| {
+        count(drain.copies_left);
+        at_last = drain.may_have_lost_blocks;
+        at_first.get_or_insert(at_last);
+    })?;
+    ensure!(
+        !at_last || (is_removal && at_first == Some(true)),
+        "every copy on {place} has been replaced, but it may have blocks that the others lack. Bring \
+         it back, as `holdfast status` says. If it is gone for good, run `holdfast remove` now, which \
+         gives those blocks up"
+    );
+    if !at_last {
+        eprintln!("Nothing is left on {place}.");
+    }
     Ok(())
 }
 

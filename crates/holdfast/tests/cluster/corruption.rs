@@ -341,6 +341,49 @@ fn old_copies_are_kept_until_they_have_been_asked_for_a_lost_block() -> Result<(
     scene.cluster.finish()
 }
 
+/// A server is dark as it is removed, and only then do the other copies of a block turn out to be damaged.
+/// Gives its name, and the command that was refused.
+fn remove_the_last_good_copy(scene: &mut Scene) -> Result<(String, String)> {
+    const LOST: usize = 5 * MIB;
+    let mut dark = 0;
+    while !scene.holds(dark, LOST)? {
+        dark += 1;
+    }
+    for drive in (0..6).filter(|&drive| drive != dark) {
+        scene.corrupt_if_held(drive, &[LOST])?;
+    }
+    let name = format!("server{}", dark + 1);
+    scene.cluster.kill(&[&name])?;
+    let remove = format!("remove --server {name} --timeout 170s");
+    refused(&mut scene.cluster.command(&remove), "blocks that the others lack")?;
+    Ok((name, remove))
+}
+
+#[test]
+fn a_removal_gives_up_no_block_that_the_operator_has_not_been_told_of() -> Result<()> {
+    let mut scene = Scene::on(Cluster::up(Spec { servers_per_rack: 2, ..files() })?)?;
+    let (name, remove) = remove_the_last_good_copy(&mut scene)?;
+    let drain = format!("drain --server {name} --wait");
+    refused(&mut scene.cluster.command(&drain), "blocks that the others lack")?;
+    scene.cluster.start(&[&name])?;
+    eventually("the repair", || {
+        Ok((!scene.cluster.status()?.drains[0].may_have_lost_blocks).then_some(()))
+    })?;
+    scene.cluster.wait_healthy()?;
+    scene.cluster.run(&remove)?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+#[test]
+fn a_second_removal_gives_up_the_block_that_the_first_has_told_of() -> Result<()> {
+    let mut scene = Scene::on(Cluster::up(Spec { servers_per_rack: 2, ..files() })?)?;
+    let (_, remove) = remove_the_last_good_copy(&mut scene)?;
+    scene.cluster.run(&remove)?;
+    scene.await_problem(&["has no good copy"])?;
+    scene.cluster.finish()
+}
+
 /// The group had three sound copies when it let the drive go, and all of them have lost a block since.
 #[test]
 fn a_drive_that_was_let_go_while_dark_brings_back_a_block_that_was_lost_meanwhile() -> Result<()> {

@@ -64,6 +64,8 @@ pub struct DrainStatus {
     pub place: Place,
     /// The copies that are still there. At 0 it can be removed.
     pub copies_left: usize,
+    /// It may have blocks that no other drive can read. Removing it gives those up.
+    pub may_have_lost_blocks: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -38,7 +38,7 @@ pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
         limp.relapses >= MOST_RELAPSES || !is_in_the_way(view, limper, GRAVER)
     });
     let mut quota = None;
-    for &Finding { limper, evidence, .. } in heard.convicted() {
+    for &Finding { limper, evidence, .. } in heard.convicted(map) {
         if !is_covered(map, &map.notices.limps, limper)
             && !is_covered(map, &limps, limper)
             && !limps.keys().any(|&noted| is_path_from(map, limper, noted))

@@ -28,7 +28,15 @@ pub fn drain(view: View, place: &Place) -> Outcome {
     if !view.map.notices.draining.contains(&scope) {
         check_room_elsewhere(view, &scope)?;
     }
-    Ok(change(view.map, &scope, |notices| _ = notices.draining.insert(scope.clone())))
+    Ok(change(view.map, &scope, |notices| {
+        notices.draining.insert(scope.clone());
+        let drives = view.map.drives_in(&scope);
+        notices.drained_while_away.extend(drives.filter(|&drive| is_dead(view, drive)));
+    }))
+}
+
+fn is_dead(view: View, drive: DriveId) -> bool {
+    !view.is_up(drive) && view.absent_for(drive) >= DEAD_AFTER
 }
 
 /// Also lets back what has limped there, and undoes the removal of the whole place. A part that was removed by itself stays so: it may
@@ -38,6 +46,7 @@ pub fn undrain(view: View, place: &Place) -> Outcome {
     check_no_wider_notice(map, &scope, map.notices.draining.iter(), "being drained")?;
     Ok(change(map, &scope, |notices| {
         notices.draining.retain(|other| !includes(map, &scope, other));
+        notices.drained_while_away.retain(|&drive| !map.covers(&scope, drive));
         forget_limps(map, &scope, notices);
         if map.drives_in(&scope).all(|drive| notices.removed.contains(&drive)) {
             notices.removed.retain(|&drive| !map.covers(&scope, drive));
@@ -60,6 +69,7 @@ pub fn remove(view: View, place: &Place) -> Outcome {
         notices.removed.extend(map.drives_in(&scope));
         forget_limps(map, &scope, notices);
         notices.draining.retain(|other| !includes(map, &scope, other));
+        notices.drained_while_away.retain(|&drive| !map.covers(&scope, drive));
         notices.maintenance.retain(|other, _| !includes(map, &scope, other));
     }))
 }
@@ -94,13 +104,19 @@ pub fn pause_balancer(map: &Mirror, balancer_paused: bool) -> Step<()> {
     save(map, Notices { balancer_paused, ..map.notices.clone() }).map_or(Step::Done(()), Step::Edit)
 }
 
-/// Ends any maintenance whose time is up.
+/// Ends any maintenance whose time is up, and notes the return of drives that were drained as dead.
 pub fn expire(view: View) -> Option<Edit> {
     let is_over = |window: &Window| view.time_left(window).is_zero();
-    let (scope, _) = view.map.notices.maintenance.iter().find(|(_, window)| is_over(window))?;
-    tracing::warn!("the maintenance of {} has run out", scope.place());
+    let ended = view.map.notices.maintenance.iter().find(|(_, window)| is_over(window));
+    if ended.is_none() && !view.map.notices.drained_while_away.iter().any(|&it| view.is_up(it)) {
+        return None;
+    }
     let mut notices = view.map.notices.clone();
-    notices.maintenance.remove(scope);
+    notices.drained_while_away.retain(|&drive| !view.is_up(drive));
+    if let Some((scope, _)) = ended {
+        tracing::warn!("the maintenance of {} has run out", scope.place());
+        notices.maintenance.remove(scope);
+    }
     save(view.map, notices)
 }
 
@@ -172,9 +188,7 @@ fn find_drive(view: View, name: &str) -> Option<DriveId> {
 fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
     let (map, mut capacities) = (view.map, BTreeMap::<&str, f64>::new());
     let leaves = |drive| map.is_leaving(drive) || map.covers(scope, drive);
-    let is_dead = map
-        .drives_in(scope)
-        .all(|drive| !view.is_up(drive) && view.absent_for(drive) >= DEAD_AFTER);
+    let is_dead = map.drives_in(scope).all(|drive| is_dead(view, drive));
     for (&drive, record) in &map.drives {
         // One that is away may turn out to have been replaced by another that is draining.
         let may_return =

@@ -144,7 +144,8 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
 fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
     let Some(Stall::SurvivorIsDamaged { missing, .. }) = view.stall(group.id) else { return false };
     // A drive can be removed only once its groups serve without it, so a drain must do.
-    let is_drained = |drive| view.map.is_leaving(drive) && !view.is_up(drive);
+    let is_drained =
+        |drive| view.map.notices.drained_while_away.contains(&drive) && !view.is_up(drive);
     missing.iter().all(|&drive| erasure::is_given_up(view, drive) || is_drained(drive))
 }
 

@@ -14,7 +14,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
     let (map, noted) = (view.map, &view.map.notices.limps);
     let acted_on = noted.iter().map(|(&it, limp)| (it, limp.evidence, action(view, config, it)));
     let left_in =
-        view.fleet.limps.convicted().filter(|it| !limps::is_covered(map, noted, it.limper));
+        view.fleet.limps.convicted(map).filter(|it| !limps::is_covered(map, noted, it.limper));
     let left_in = left_in.map(|it| (it.limper, it.evidence, LimpAction::StillCounted));
     for (limper, evidence, action) in acted_on.chain(left_in) {
         let Evidence { late_by, per_mille, peers_per_mille } = evidence;

@@ -101,7 +101,7 @@ pub fn examine_newer_copies(view: View, status: &mut Status) {
     }
 }
 
-fn name(view: View, drives: impl IntoIterator<Item = DriveId>) -> String {
+pub fn name(view: View, drives: impl IntoIterator<Item = DriveId>) -> String {
     let records = drives.into_iter().filter_map(|id| Some((id, view.map.drives.get(&id)?)));
     let names = records.map(|(id, drive)| format!("{id} ({}:{})", drive.server, drive.slot));
     some("drive", &Vec::from_iter(names))

@@ -89,7 +89,8 @@ pub fn status(
 
 fn examine_balance(view: View, need: &Need, status: &mut Status) {
     let is_uneven = matches!(need, Need::Even(_));
-    notices::examine(view, is_uneven || matches!(need, Need::Nothing), status);
+    let is_idle = status.groups.moving == 0 && (is_uneven || matches!(need, Need::Nothing));
+    notices::examine(view, is_idle, status);
     status.balancer_paused = view.map.notices.balancer_paused;
     let note = match status.groups.moving {
         0 if status.balancer_paused && is_uneven => {
@@ -100,6 +101,15 @@ fn examine_balance(view: View, need: &Need, status: &mut Status) {
         groups => Some(format!("Groups that are moving a copy to another drive: {groups}.")),
     };
     status.notes.extend(note);
+    let moves = view.map.groups.values().filter_map(|group| Some((group, group.moving?.to)));
+    let takers = BTreeSet::from_iter(moves.filter(|(it, to)| !it.counts(*to)).map(|(_, to)| to));
+    if !takers.is_empty() {
+        status.notes.push(format!(
+            "Waiting for new copies to be made on {}. If one makes no progress, check that the other \
+             servers can reach it.",
+            losses::name(view, takers)
+        ));
+    }
     let stand_ins = view.map.groups.values().filter(|group| view.has_stand_in(group)).count();
     if stand_ins > 0 {
         status.notes.push(format!(

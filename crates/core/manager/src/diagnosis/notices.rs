@@ -1,7 +1,7 @@
 //! How far drains and maintenance have got.
 //!
 //! Invariant: nothing is called safe to stop until every one of its groups says that it serves
-//! without it.
+//! without it, on two whole copies.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,8 @@ pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
     for scope in &map.notices.draining {
         let place = scope.place();
         let (copies_left, kept) = erasure::copies_in(view, scope);
-        if copies_left == 0 && kept > 0 {
+        let may_have_lost_blocks = kept > 0 || erasure::has_unasked_old_copies(view, scope);
+        if copies_left == 0 && may_have_lost_blocks {
             status.notes.push(format!(
                 "Every copy on {place} has been replaced, but it may have blocks that the others \
                  lack. `holdfast remove` gives those up."
@@ -35,14 +36,15 @@ pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
         } else {
             status.notes.push(format!("Draining {place}: {copies_left} copies are left."));
         }
-        status.drains.push(DrainStatus { place, copies_left });
+        status.drains.push(DrainStatus { place, copies_left, may_have_lost_blocks });
     }
     for (scope, window) in &map.notices.maintenance {
         let groups: BTreeSet<_> =
             map.drives_in(scope).flat_map(|it| map.groups_relying_on(it)).collect();
         let relies = |group: &&GroupRecord| {
             let counts_it = group.awaited().any(|drive| map.covers(scope, drive));
-            counts_it || !view.is_serving(group)
+            // A group that is down to one whole copy needs this one to catch up.
+            counts_it || !view.is_serving(group) || group.has_one_whole_copy()
         };
         let groups_relying = groups.iter().map(|id| &map.groups[id]).filter(relies).count();
         let (place, seconds_left) = (scope.place(), view.time_left(window).as_secs());

@@ -114,14 +114,15 @@ impl Limps {
     }
 
     /// Those that have been late for long enough to act on, the gravest first.
-    pub fn convicted(&self) -> impl Iterator<Item = &Finding> {
-        self.findings.iter().filter(|it| it.is_lasting && !self.has_old_evidence(it.limper))
+    pub fn convicted(&self, map: &Mirror) -> impl Iterator<Item = &Finding> {
+        self.findings.iter().filter(|it| it.is_lasting && !self.has_old_evidence(map, it.limper))
     }
 
-    /// Whether evidence is still kept that has already been held against it in a probation. If an
-    /// operator has ended that probation, the same evidence must not begin another.
-    fn has_old_evidence(&self, limper: Limper) -> bool {
-        self.probation(limper).is_some_and(|it| self.round_ends <= it.clean_since + WINDOW + ROUND)
+    /// Whether evidence is still kept that has already been held against it, or against its server,
+    /// in a probation. If that has been cut short, the same evidence must not begin another.
+    fn has_old_evidence(&self, map: &Mirror, limper: Limper) -> bool {
+        let is_recent = |it: &Probation| self.round_ends <= it.clean_since + WINDOW + ROUND;
+        self.probations.iter().any(|(noted, it)| is_recent(it) && noted.explains(map, limper))
     }
 
     /// By the last round's findings, which tell more than the notice does of a limp that has gone on.

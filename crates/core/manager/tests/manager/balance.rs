@@ -307,6 +307,43 @@ fn a_server_is_not_safe_to_stop_while_a_group_has_only_one_other_copy() {
     assert_eq!(world.status(0).maintenance[0].groups_relying, 0);
 }
 
+/// While it was rebooted, another copy failed. The survivor went on with a new member as its witness.
+#[test]
+fn a_server_is_not_safe_to_stop_while_a_group_of_its_has_only_one_whole_copy() {
+    let mut world = World::healthy(5, 10, 1);
+    world.call(0, maintenance(server("server0"), 600, 1)).unwrap();
+    world.run(3);
+    assert_notes(&world.status(0), "It can be stopped");
+    let drive = world.servers[0].bays[0].drive;
+    let group = world.groups().into_iter().find(|it| it.member(drive).is_some()).unwrap();
+    let failing = group.counted().last().unwrap().0 as usize / 256;
+    (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    world.servers[0].up = false;
+    world.servers[failing].bays[0].state = DriveState::Failed("worn out".into());
+    world.run(20);
+    world.servers[0].up = true;
+    world.run(5);
+    let status = world.status(0);
+    assert!(status.groups.not_serving == 0 && world.groups().iter().all(|it| !it.awaits(drive)));
+    assert_says(&status, "Only one whole copy");
+    assert_notes(&status, "Do not stop it yet");
+}
+
+/// The balancer has work too, but is paused. The drain's own moves take a while.
+#[test]
+fn status_says_what_a_drain_waits_for_while_its_copies_are_being_made() {
+    let mut world = World::healthy(4, 8, 2);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    world.fill(0.4);
+    world.script.slow_catch_up = true;
+    world.call(0, Request::Drain { place: place(PlaceKind::Drive, "server0:slot0") }).unwrap();
+    world.run(20);
+    let status = world.status(0);
+    assert!(status.drains[0].copies_left > 0 && status.groups.moving > 0);
+    assert!(status.problems.is_empty(), "{:?}", status.problems);
+    assert_notes(&status, "Waiting for new copies to be made on drive");
+}
+
 #[test]
 fn a_drain_does_not_wait_out_the_grace_period_of_a_new_drive_that_vanishes() {
     let mut world = World::healthy(3, 9, 1);

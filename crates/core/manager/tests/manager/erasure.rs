@@ -7,7 +7,7 @@ use holdfast_wire::control::{CopyState, Loss, ToManager};
 
 use crate::server::Bay;
 use crate::snapshots::{delete, run, take};
-use crate::world::{GRACE_S, World, assert_says, create};
+use crate::world::{GRACE_S, World, assert_notes, assert_says, create};
 
 /// The first server has been rebuilt elsewhere, but the new copies lack a block that it may have.
 fn missing_a_block() -> (World, DriveId) {
@@ -334,6 +334,23 @@ fn nobody_is_told_to_overwrite_a_block_that_a_drive_which_was_let_go_may_have() 
     world.run(3);
     assert!(world.groups()[group.0 as usize].member(drive).is_none());
     assert_says(&world.status(0), "not every drive has been asked");
+}
+
+#[test]
+fn a_drained_drive_is_not_called_empty_while_it_may_have_a_lost_block() {
+    let (mut world, _, group) = let_go_while_dark();
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    let place = Place { kind: PlaceKind::Server, name: "server0".to_owned() };
+    world.call(0, Request::Drain { place }).unwrap();
+    assert_notes(&world.status(0), "Nothing is left on server server0");
+    for server in servers_counted_in(&world, group) {
+        world.servers[server].bays[0].losses.push(Loss { group, volume, block: 3 });
+    }
+    world.run(3);
+    let status = world.status(0);
+    assert_says(&status, "a drive that is away may have it");
+    assert_notes(&status, "it may have blocks that the others lack");
+    assert!(status.drains[0].may_have_lost_blocks);
 }
 
 /// The drive already says that it is a member again, and the copies have yet to say that they need it.

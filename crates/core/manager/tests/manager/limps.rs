@@ -318,6 +318,25 @@ fn what_is_let_back_is_judged_by_new_evidence_alone() {
     assert_eq!(copies_out(&world), copies, "it was not mended after all");
 }
 
+/// A server that pauses is late in its drives too.
+#[test]
+fn the_drives_of_a_server_that_is_let_back_are_not_convicted_on_its_old_evidence() {
+    let mut world = World::healthy(3, 6, 2);
+    run(&mut world, 10, &|from, to, bay| Lateness {
+        in_drive: if to == 0 { LATE } else { QUICK },
+        ..server0_limps(from, to, bay)
+    });
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+    let place = Place { kind: PlaceKind::Server, name: "server0".into() };
+    world.call(0, Request::Undrain { place }).unwrap();
+    for _ in 0..15 {
+        run(&mut world, 1, &all_well);
+        assert_eq!(blamed(&mut world), []);
+    }
+    run(&mut world, 10, &|_, to, bay| only_if((to, bay) == (0, 1), SLOW_DRIVE));
+    assert_eq!(blamed(&mut world), [(LimpKind::Drive, "server0:slot1".into())]);
+}
+
 #[test]
 fn a_brief_limp_during_a_drain_is_soon_forgotten() {
     let mut world = World::healthy(3, 6, 1);

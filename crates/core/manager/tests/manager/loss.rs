@@ -452,6 +452,35 @@ fn a_damaged_survivor_waits_until_an_operator_gives_the_other_copies_up() {
     assert!(!world.groups()[0].tail_given_up, "the group serves again");
 }
 
+/// A planned drain does not say that the drive is gone for good. Nor does that of a drive that came back.
+#[test]
+fn a_drive_that_goes_dark_during_its_drain_is_waited_for_by_a_damaged_survivor() {
+    for was_away_before in [false, true] {
+        let mut world = World::healthy(4, 8, 1);
+        world.script.slow_catch_up = true;
+        let group = world.groups().remove(0);
+        let (survivor, away) = (group.primary, group.members[2].drive);
+        let server = world.servers.iter().position(|it| it.bays[0].drive == away).unwrap();
+        let drain =
+            Request::Drain { place: Place { kind: PlaceKind::Drive, name: away.to_string() } };
+        world.servers[server].up = !was_away_before;
+        world.run(5);
+        world.call(0, drain.clone()).unwrap();
+        world.servers[server].up = true;
+        world.run(3);
+
+        let stall = Stall::SurvivorIsDamaged { survivor, missing: vec![away] };
+        (world.script.primaries_say, world.servers[server].up) =
+            (Some(CopyState::Stalled(stall)), false);
+        world.run(2 * GRACE_S);
+        assert!(!world.groups()[0].tail_given_up, "nobody has given the drive up");
+        assert_says(&world.status(0), "`holdfast drain` gives them up");
+        world.call(0, drain).unwrap();
+        world.run(10);
+        assert!(world.groups()[0].tail_given_up);
+    }
+}
+
 /// The first group's survivor waits for an operator, and its third copy is away. Gives that copy's
 /// drive and server.
 fn stall_without_the_third_copy(world: &mut World) -> (DriveId, usize) {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use holdfast_manager::api::{Error, ErrorKind, Maintenance, Place, Status};
+use holdfast_manager::api::{DrainStatus, Error, ErrorKind, Maintenance, Place, Status};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::IgnoredAny;
 
@@ -41,16 +41,16 @@ impl Client {
         self.change(&Call::post("balancer", &Balancer { paused })).map(|IgnoredAny| ())
     }
 
-    /// `observe` sees how many copies are left, again and again.
+    /// `observe` sees how far it has got, again and again.
     pub fn wait_drained(
         &self,
         place: &Place,
         timeout: Duration,
-        observe: impl FnMut(usize),
+        mut observe: impl FnMut(&DrainStatus),
     ) -> Result<(), Error> {
-        let left = |status: &Status| {
-            status.drains.iter().find(|it| it.place == *place).map(|it| it.copies_left)
-        };
+        let find = |status: &Status| status.drains.iter().find(|it| it.place == *place).cloned();
+        let left = |status: &Status| find(status).map(|it| it.copies_left);
+        let observe = |status: &Status| find(status).iter().for_each(&mut observe);
         self.count_down(&format!("the drain of {place}"), timeout, left, observe)
     }
 
@@ -59,11 +59,12 @@ impl Client {
         &self,
         place: &Place,
         timeout: Duration,
-        observe: impl FnMut(usize),
+        mut observe: impl FnMut(usize),
     ) -> Result<(), Error> {
         let left = |status: &Status| {
             status.maintenance.iter().find(|it| it.place == *place).map(|it| it.groups_relying)
         };
+        let observe = |status: &Status| left(status).into_iter().for_each(&mut observe);
         self.count_down(&format!("the handover from {place}"), timeout, left, observe)
     }
 
@@ -80,10 +81,9 @@ impl Client {
         what: &str,
         timeout: Duration,
         left: impl Fn(&Status) -> Option<usize>,
-        mut observe: impl FnMut(usize),
+        observe: impl FnMut(&Status),
     ) -> Result<(), Error> {
         let is_over = |status: &Status| status.map_current && left(status).unwrap_or(0) == 0;
-        let observe = |status: &Status| left(status).into_iter().for_each(&mut observe);
         let status = self.watch_status(timeout, observe, is_over)?;
         match (is_over(&status), left(&status)) {
             (true, Some(_)) => Ok(()),

@@ -507,6 +507,28 @@ fn a_witness_on_probation_is_counted_once_it_is_whole() {
     assert_eq!(rig.it.proposed(), Some((vec![A, B, C], vec![])));
 }
 
+/// It was called back when `B` failed, and became a witness because it had much to pull.
+#[test]
+fn a_copy_in_maintenance_catches_up_and_is_counted_beside_a_lone_survivor() {
+    let mut rig = Rig::new(&[A, C]);
+    rig.sequencer.followers.retain(|it| it.drive != B);
+    rig.it.route.record =
+        holdfast_map::GroupRecord { standbys: Vec::new(), excused: vec![C], ..record(&[A], &[C]) };
+    let mut roster = Roster::new(&rig.it.cx());
+    rig.hear(C, |ack| ack.ready = true);
+    roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+    let last = rig.sequencer.last;
+    [A, C].into_iter().for_each(|drive| _ = rig.ack(drive, last, last));
+    roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+    for (drive, body) in rig.it.sent() {
+        let Body::Poll { nonce, .. } = body else { continue };
+        let answer = Answer { drive, incarnation: None, info: ReplicaInfo::default() };
+        roster.handle_answer(&mut rig.it.cx(), &mut rig.sequencer, nonce, answer);
+    }
+    roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+    assert_eq!(rig.it.proposed(), Some((vec![A, C], vec![])));
+}
+
 #[test]
 fn a_copy_on_probation_gets_every_operation_in_order_but_holds_none_back() {
     let mut rig = Rig::new(&[A, B]);

@@ -188,6 +188,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
 - [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
+- [A manager that had missed a revocation obeyed that credential](bug-manager-misses-a-revocation.md)
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
@@ -195,6 +196,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Status often named no full drive while guests were refused](bug-full-drive-is-reported-by-chance.md)
 - [New servers can stay empty in a cluster that is called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
+- [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)

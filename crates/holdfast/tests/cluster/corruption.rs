@@ -367,7 +367,8 @@ fn a_removal_gives_up_no_block_that_the_operator_has_not_been_told_of() -> Resul
     refused(&mut scene.cluster.command(&drain), "blocks that the others lack")?;
     scene.cluster.start(&[&name])?;
     eventually("the repair", || {
-        Ok((!scene.cluster.status()?.drains[0].may_have_lost_blocks).then_some(()))
+        let status = json(&scene.cluster, "status")?;
+        Ok((status["drains"][0]["may_have_lost_blocks"] == false).then_some(()))
     })?;
     scene.cluster.wait_healthy()?;
     scene.cluster.run(&remove)?;

@@ -194,7 +194,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
 - [Status said to overwrite good data when a snapshot had lost a block](bug-status-confuses-layers.md)
 - [Status often named no full drive while guests were refused](bug-full-drive-is-reported-by-chance.md)
-- [New servers can stay empty in a cluster that is called balanced](bug-new-servers-stay-empty.md)
+- [New servers stayed empty in a cluster that was called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)

@@ -1,12 +1,21 @@
-# New servers can stay empty in a cluster that is called balanced
+# New servers stayed empty in a cluster that was called balanced
 
-This is still open. `known_bug_harrowgates_last_three_eventful_months` shows it, in one run of one, and takes half an hour.
+**How it showed.** In `harrowgates_last_three_eventful_months`, 300 servers have had a rack drained, and get a fifth more. The balancer copied 324 groups' worth of data where some 22,000 were due, new groups were
+founded, and `status` said balanced. The fullest drive then had 1.275 times the mean. No group lacked a copy.
 
-**How it shows.** 300 servers have had a rack drained, and get a fifth more. The balancer copies 324 groups' worth of data where some 22,000 are due, new groups are founded, and `status` says balanced. The fullest drive
-then has 1.275 times the mean. No group lacks a copy. The same story with 60 servers ends even.
+**The cause** was found by saving that fleet's groups, loading them into another, and printing what the planner saw. A drive that needs a copyset looks first at the copies that a rebuild has scattered, and it looked no further if it
+could take a place among any. Exactly one such family was left: three groups on the same two drives, each with a different third. One new drive took a place in it, which closed its other places to the rest.
+But that drive's own place then looked open, and nothing could move from it, since the drive was nearly empty. So all 720 new drives saw one way to go, and it was barred. The first drive could not fill the copyset
+that it had either, because a drive that lacks copysets took groups only into new ones.
 
-**The cause is not known.** We suspect the balancer's shortlists. A new drive looks first at the copies that rebuilds have scattered, and goes no further if there are any, even if none of them can move. With nothing to
-move, groups are founded, and they use up the copysets that the data would have needed.
+**The fix.** No shortlist ends the search unless it yields a move. A drive goes on from the scattered copies to a copyset with other new drives, then to a place in a full copyset, and then to the copysets that it has.
+The list of full copysets passes over those that have no group to spare. Each of these moves was allowed before, and must still lower [the same measures](bug-balancer-moves-in-circles.md).
 
-**An attempt.** We had such a drive go on to the fullest copysets that can spare a group. But a small fleet that was built to have such scattered copies ended even without that change too, so nothing showed that it mends anything, and
-we left it out.
+**An earlier attempt** had the same idea, and was left out because its test passed without it. That test scattered a whole drive's groups, which leaves many families, so that enough drives get all their copysets to set the rest going.
+It takes a single family.
+
+**The test** is `new_servers_are_filled_although_the_scattered_copies_cannot_move`, which builds one on 45 servers, with the planted bug `scattered-copies-end-the-search`.
+
+**The cost.** A drive that finds nothing to gather in one round may make a copyset elsewhere instead of waiting. A survey tries up to four lists for each needy drive.
+
+**What is left.** `balanced` means that the balancer has no move to make, and not that every drive is within its tolerance.

@@ -271,6 +271,31 @@ fn copysets_that_cannot_be_emptied_are_passed_over() {
     assert!(outcome.copysets <= outcome.drives * 5 / 4, "{outcome:?}");
 }
 
+/// A rebuild has scattered three groups of one copyset. One new drive takes a place among those, and from
+/// then on that is the only place that the others see.
+#[test]
+fn new_servers_are_filled_although_the_scattered_copies_cannot_move() {
+    let mut fleet = Fleet::new(15, 45, 4, 0);
+    fleet.settle();
+    let groups = fleet.world.groups();
+    let (set, rack) = (drives_of(&groups[0]), |drive| server_of(drive) as usize % 15);
+    let others = Vec::from_iter((0..15).filter(|&it| set.iter().all(|&drive| rack(drive) != it)));
+    for (group, &server) in groups.iter().filter(|it| drives_of(it) == set).zip(&others[..3]) {
+        let mut group = GroupRecord { config: group.config + 1, ..group.clone() };
+        group.members.sort_by_key(|it| it.drive);
+        let place = &mut group.members[2];
+        place.drive = DriveId(server as u64 * 256);
+        place.rack = RackId::named(&format!("rack{server}"));
+        (group.primary, group.standbys) = (group.members[0].drive, Vec::new());
+        fleet.world.put_group(&group);
+    }
+    fleet.world.script.sizes = groups.iter().map(|it| (it.id, MEAN_GROUP_BLOCKS)).collect();
+    fleet.add_servers(others.into_iter().take(9));
+    let outcome = fleet.settle();
+    assert!(outcome.fullest < 1.1, "the new servers stay empty: {outcome:?}");
+    assert!(outcome.copysets <= outcome.drives * 5 / 4, "{outcome:?}");
+}
+
 /// If they made all their copysets among themselves, one of them would be rebuilt from just two.
 #[test]
 fn three_servers_that_are_added_together_get_other_partners_too() {
@@ -425,9 +450,8 @@ fn harrowgates_year() {
 }
 
 #[test]
-#[ignore = "takes half an hour or more; see journal/bug-new-servers-stay-empty.md"]
-#[should_panic(expected = "outcome.fullest < 1.1")]
-fn known_bug_harrowgates_last_three_eventful_months() {
+#[ignore = "takes an hour; see journal/bug-new-servers-stay-empty.md"]
+fn harrowgates_last_three_eventful_months() {
     at_full_size([6, 9, 12].into_iter());
 }
 

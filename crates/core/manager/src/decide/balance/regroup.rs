@@ -257,16 +257,16 @@ impl<'a, 'b> Planner<'a, 'b> {
             let best = self.best_of(ways.filter(|(_, to)| !to.contains(drive)));
             return best.or_else(|| (may_make_one || is_overfull(pan, 0.0)).then(split)?);
         }
-        let fresh = || self.best_of(self.new_copysets_for(pan));
-        if self.needs_a_copyset(pan) {
-            return fresh();
-        }
+        let fresh = || self.best_new_copyset_for(pan);
         let ways = own().filter(|&to| self.takes_groups(to)).flat_map(|to| {
             let sources = self.copysets.around(to).into_iter().chain(self.fullest());
             sources.filter(|&from| self.is_up(from)).map(move |from| (from, to))
         });
-        let best = self.best_of(ways.filter(|(from, _)| !from.contains(drive)));
-        best.or_else(|| may_make_one.then(fresh)?)
+        let existing = || self.best_of(ways.filter(|(from, _)| !from.contains(drive)));
+        match self.needs_a_copyset(pan) {
+            true => fresh().or_else(existing),
+            false => existing().or_else(|| may_make_one.then(fresh)?),
+        }
     }
 
     /// A new copyset that has the emptiest drive that fits in the place of `giver`.
@@ -285,8 +285,10 @@ impl<'a, 'b> Planner<'a, 'b> {
 
     /// A replacement drive gathers the copies that a rebuild has scattered. Drives that were added
     /// together make copysets among themselves, if they are in three racks. Failing both, the drive
-    /// takes another's place in one of the fullest copysets.
-    fn new_copysets_for(&self, pan: &Pan<'a>) -> Vec<(Copyset, Copyset)> {
+    /// takes another's place in one of the fullest copysets that can spare a group.
+    ///
+    /// All needy drives see the same shortlists. So one on which nothing can move must not end the search.
+    fn best_new_copyset_for(&self, pan: &Pan<'a>) -> Option<Transfer> {
         let is_lone = |set: &Copyset| self.copysets.groups(*set).len() == 1;
         let is_scattered = |set: &Copyset| {
             let giver = self.likeliest_giver(*set);
@@ -296,14 +298,21 @@ impl<'a, 'b> Planner<'a, 'b> {
         let scattered = self
             .scattered
             .get_or_init(|| fullest_first().filter(is_lone).filter(is_scattered).collect());
-        let gathering = self.places_for(pan, scattered.iter().copied());
-        if !gathering.is_empty() {
-            return gathering;
-        }
-        match self.with_other_needy_drives(pan) {
-            Some(to) => self.fullest().map(|from| (from, to)).collect(),
-            None => self.places_for(pan, fullest_first()),
-        }
+        let together = || {
+            let to = self.with_other_needy_drives(pan)?;
+            self.best_of(self.fullest().map(|from| (from, to)))
+        };
+        let with_spare = fullest_first().filter(|&set| self.can_spare_a_group(set));
+        self.best_of(self.places_for(pan, scattered.iter().copied()))
+            .or_else(together)
+            .or_else(|| self.best_of(self.places_for(pan, with_spare)))
+    }
+
+    /// A copyset's last group may have to stay, and a light one does nothing for a drive that lacks data.
+    fn can_spare_a_group(&self, set: Copyset) -> bool {
+        let (groups, records) = (self.copysets.groups(set), &self.round.scales.view.map.groups);
+        let has_data = |id| self.round.measure_for(&records[id]) == Measure::Blocks;
+        groups.len() > 1 && (self.measure == Measure::Groups || groups.iter().any(has_data))
     }
 
     fn with_other_needy_drives(&self, pan: &Pan<'a>) -> Option<Copyset> {

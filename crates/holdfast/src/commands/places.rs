@@ -158,9 +158,9 @@ fn await_drain(
     })?;
     ensure!(
         !at_last || (is_removal && at_first == Some(true)),
-        "every copy on {place} has been replaced, but it may have blocks that the others lack. Bring \
-         it back, as `holdfast status` says. If it is gone for good, run `holdfast remove` now, which \
-         gives those blocks up"
+        "every copy on {place} has been replaced, but it may have blocks that the others lack; see \
+         `holdfast status`. If they cannot be had, or are not wanted, run `holdfast remove` now, which \
+         gives them up"
     );
     if !at_last {
         eprintln!("Nothing is left on {place}.");

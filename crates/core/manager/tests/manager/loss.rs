@@ -586,6 +586,17 @@ fn nobody_is_told_to_overwrite_a_block_that_a_copy_which_is_left_alone_may_have(
     assert_says(&world.status(0), "a copy that is left alone may have it");
 }
 
+#[test]
+fn a_drained_drive_is_not_called_empty_while_it_keeps_newer_writes() {
+    let mut world = World::healthy(5, 5, 1);
+    let away = leave_the_third_copy_alone(&mut world);
+    let place = Place { kind: PlaceKind::Drive, name: away.to_string() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(60);
+    let drain = world.status(0).drains.remove(0);
+    assert!(drain.copies_left == 0 && drain.may_have_lost_blocks, "{drain:?}");
+}
+
 /// Such a drive takes no role in the group, so it would never answer a call to be its witness.
 #[test]
 fn a_drive_that_is_left_alone_is_given_no_role() {

@@ -272,14 +272,19 @@ fn copysets_that_cannot_be_emptied_are_passed_over() {
 }
 
 /// A rebuild has scattered three groups of one copyset. One new drive takes a place among those, and from
-/// then on that is the only place that the others see.
+/// then on that is the only place that the others see. They are so many that the first gets no second turn.
 #[test]
 fn new_servers_are_filled_although_the_scattered_copies_cannot_move() {
-    let mut fleet = Fleet::new(15, 45, 4, 0);
+    let mut fleet = Fleet::new(15, 15, 12, 0);
     fleet.settle();
     let groups = fleet.world.groups();
     let (set, rack) = (drives_of(&groups[0]), |drive| server_of(drive) as usize % 15);
     let others = Vec::from_iter((0..15).filter(|&it| set.iter().all(|&drive| rack(drive) != it)));
+    fleet.world.script.sizes = groups.iter().map(|it| (it.id, MEAN_GROUP_BLOCKS)).collect();
+    fleet.world.run(3);
+    fleet.add_servers(others.iter().copied().cycle().take(48));
+    // They have enrolled, and the balancer has yet to look.
+    (0..60).for_each(|_| fleet.world.tick());
     for (group, &server) in groups.iter().filter(|it| drives_of(it) == set).zip(&others[..3]) {
         let mut group = GroupRecord { config: group.config + 1, ..group.clone() };
         group.members.sort_by_key(|it| it.drive);
@@ -289,11 +294,11 @@ fn new_servers_are_filled_although_the_scattered_copies_cannot_move() {
         (group.primary, group.standbys) = (group.members[0].drive, Vec::new());
         fleet.world.put_group(&group);
     }
-    fleet.world.script.sizes = groups.iter().map(|it| (it.id, MEAN_GROUP_BLOCKS)).collect();
-    fleet.add_servers(others.into_iter().take(9));
-    let outcome = fleet.settle();
-    assert!(outcome.fullest < 1.1, "the new servers stay empty: {outcome:?}");
-    assert!(outcome.copysets <= outcome.drives * 5 / 4, "{outcome:?}");
+    fleet.world.run(40);
+    let is_new = |drive| server_of(drive) >= 15;
+    let with_data = fleet.groups().filter(|it| fleet.world.script.size(it.id) > 0);
+    let moved = with_data.flat_map(drives_of).filter(|&it| is_new(it)).count();
+    assert!(moved > 300 && fleet.groups().count() == groups.len(), "only {moved} copies moved");
 }
 
 /// If they made all their copysets among themselves, one of them would be rebuilt from just two.

@@ -11,7 +11,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import snapshots
-from cluster import PATIENCE, wait_until
+from cluster import GONE, PATIENCE, wait_until
 from faults import (
     any_server,
     by_hand,
@@ -440,6 +440,37 @@ def storm_and_map(w):
 
 
 @story
+def failovers_without_managers(w):
+    """Managers die, freeze or restart just as servers do. Any one manager can replace a server, and any two can replace two."""
+    cluster = w.cluster
+
+    def fail(name, is_frozen):
+        w.dwell(0.3)
+        cluster.signal(SIGSTOP if is_frozen else SIGKILL, name)
+
+    with extra_volume(w, w.new_name("cold"), 32 * MIB, queues=1, slowness=5) as guest:
+        fill(w, guest)
+        for _ in range(3):
+            count = w.random.randint(1, 2)
+            servers = [any_server(w, rack) for rack in shuffled(w, cluster.racks)[:count]]
+            managers = shuffled(w, cluster.named("manager"))[: 3 - count]
+            for thread in [w.spawn(fail, name, w.chance()) for name in servers + managers]:
+                thread.join()
+            w.expect_service(f"without {servers + managers}")
+            w.cut(*servers, *managers)
+            if w.chance(0.3):  # Those that missed the failovers return first, with the map gone.
+                w.cut_site()
+                erase_etcd(w)
+                cluster.start(*cluster.named("etcd"), *servers, *managers)
+                cluster.run("map", "rebuild", "--yes")
+                cluster.start()
+                insist_on_rebuild(w)
+            cluster.start()
+            cluster.wait_healthy()
+            cluster.must("wait", "control-plane", "--timeout", f"{PATIENCE}s")
+
+
+@story
 def checked_cut(w):
     """`drive check` passes after any power cut. Two servers of one rack may then exchange a drive."""
     cluster = w.cluster
@@ -737,6 +768,11 @@ def witness_named_again(w):
                 save((turn * BLOCK, BLOCK))
             time.sleep(w.random.choice([0, 0.5, 2]) * (turn + 1 < turns))
         destroy(w, *dead)
+    read_from_old_copy_and_witnesses(w, objects)
+
+
+def read_from_old_copy_and_witnesses(w, objects):
+    cluster = w.cluster
     cluster.start()
     reading = w.send("cold", [request("read", offset, MIB) for offset in objects])
 
@@ -747,6 +783,52 @@ def witness_named_again(w):
         return not reading.is_alive()
 
     wait_until(is_read, "a group whose old copy and witnesses have every write")
+
+
+@story_alone(light_load=True, racks=5, servers=1, set=["manager.urgent-grace=10m"], ends_stalled=True)
+def earlier_witness(w):
+    """A witness goes dark with writes that are cut off, or after a delete. Both counted copies die as the next takes over."""
+    cluster, servers = w.cluster, w.cluster.named("server")
+    cluster.must("balancer", "pause")
+    w.stop_guest("steady")
+    guest = w.new_guest("cold", Shape(384 * MIB), queues=0)
+    objects = range(0, guest.shape.size, len(cluster.json("volume", "show", "cold")["groups"]) * MIB)
+
+    def save(*places):
+        w.complete("cold", writes := [request("write", offset, length, fua=True) for offset, length in places])
+        return writes[0]
+
+    def cut_off(volume, writes, server):
+        with frozen(w, *cluster.named("manager")), slowed(w, [it for it in servers if it != server], 5_000_000):
+            time.sleep(0.1)
+            w.send(volume, writes)
+            time.sleep(0.9)
+            w.cut("gateway1", *servers)
+
+    out, *dead = shuffled(w, list(holders(w, save(*[(offset, BLOCK) for offset in objects]))))
+    if has_delete := w.chance():
+        w.new_guest("doomed", Shape(96 * MIB), queues=0)
+        cut_off("doomed", spread("write", 96 * MIB), out)
+        start_all_but(w, out)
+        w.stop_guest("doomed")
+        cluster.insist("volume", "delete", "doomed", "--force", done=GONE)
+        wait_until(guest.is_up, "the guest to boot")
+    else:
+        w.cut(out)
+    time.sleep(3)
+    first = [server for server in holders(w, save(*[(offset, MIB) for offset in objects])) if server not in dead]
+    require(len(first) == 1, f"the group's witnesses are {first}")
+    time.sleep(3)
+    if not has_delete:
+        cut_off("cold", [request("write", offset, BLOCK) for offset in objects], *first)
+    with slowed(w, [server for server in servers if server not in (out, *dead, *first)], 300_000):
+        w.cut(*first) if has_delete else start_all_but(w, out, *first)
+        time.sleep(3)
+        start_all_but(w, out)  # Another group may need that server.
+        wait_until(guest.is_up, "the guest to boot")
+        save((BLOCK, BLOCK))
+        destroy(w, *dead)
+    read_from_old_copy_and_witnesses(w, objects)
 
 
 @story_alone(light_load=True, servers=1, ends_stalled=True)

@@ -78,7 +78,7 @@ pub struct GroupRecord {
     /// have returned with saved writes which the group lacks.
     pub overruled: Vec<Overruled>,
     /// The last few drives that were away when they were taken off the record, and may still have their
-    /// copies. A move back to one of those may read nothing.
+    /// copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
     pub let_go: Vec<DriveId>,
 }
 
@@ -221,6 +221,12 @@ impl GroupRecord {
         self.witnesses.is_empty() || self.has_no_old_copy
     }
 
+    /// Whether some copy that is not counted may have a block which the counted ones have lost. Its marker
+    /// must then not be copied, since no drive could prove the block by the copy's version.
+    pub fn may_have_old_copies(&self) -> bool {
+        self.counted().count() < self.members.len() || !self.let_go.is_empty()
+    }
+
     /// The accepted loss, if there has been one since the volume was created.
     pub fn loss_of(&self, volume: VolumeId) -> Option<&AcceptedLoss> {
         self.lost.as_ref().filter(|loss| loss.concerns(volume))
@@ -239,14 +245,12 @@ impl GroupRecord {
         })
     }
 
-    /// The record that follows an operator's decision to go on with the best of `survivors`.
+    /// The record that follows an operator's decision to go on with the best of `survivors`. It is
+    /// announced, since any drive that it leaves behind may be whole, and only cut off.
     pub fn after_accepting_loss(&self, survivors: &[DriveId]) -> Result<Self, Rejection> {
         let primary = *survivors.first().ok_or(Rejection::Malformed)?;
-        let mut next = Self { moving: None, trusted: None, ..self.clone() }.recounted(
-            primary,
-            survivors,
-            &[],
-        )?;
+        let next = Self { moving: None, trusted: None, unannounced: true, ..self.clone() };
+        let mut next = next.recounted(primary, survivors, &[])?;
         for member in &mut next.members {
             member.counted_since = member.counted_since.and(Some(next.config));
         }

@@ -23,6 +23,8 @@ pub struct Server {
     /// What was sealed when each of them was.
     pub merged_under: BTreeSet<holdfast_block::LayerId>,
     pub scrub_round: u64,
+    /// Who has sent each drop, by its group, drive and config. `None` stands for a read quorum.
+    endorsements: BTreeMap<(GroupId, DriveId, u32), BTreeSet<Option<usize>>>,
 }
 
 pub struct Bay {
@@ -36,6 +38,7 @@ pub struct Bay {
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub disagreements: Vec<(VolumeId, u64)>,
+    pub estranged: Vec<GroupId>,
     pub awaits_repair: bool,
     /// Groups whose copies it keeps if they no longer list it, until a manager releases them.
     pub kept: BTreeSet<GroupId>,
@@ -108,6 +111,7 @@ impl Bay {
             state,
             losses: Vec::new(),
             disagreements: Vec::new(),
+            estranged: Vec::new(),
             awaits_repair: false,
             kept: BTreeSet::new(),
             verifications: BTreeMap::new(),
@@ -134,6 +138,7 @@ impl Server {
             merges: BTreeSet::new(),
             merged_under: BTreeSet::new(),
             scrub_round: 0,
+            endorsements: BTreeMap::new(),
         }
     }
 
@@ -145,6 +150,31 @@ impl Server {
 
     pub fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = &Route> {
         self.routes.values().filter(move |route| route.record.member(drive).is_some())
+    }
+
+    pub fn take_embargo(&mut self, message: &FromManager) {
+        let FromManager::Inquiry(inquiry) = message else { return };
+        for bay in self.bays.iter_mut().filter(|bay| bay.drive == inquiry.drive) {
+            bay.map_versions = bay.map_versions.hearing(inquiry.embargo);
+        }
+    }
+
+    pub fn note_sender(&mut self, manager: usize, message: &FromManager) {
+        let FromManager::Orders(Orders { routes, noted_drops, .. }) = message else { return };
+        let sent =
+            routes.iter().filter_map(|it| Some((it.record.id, it.record.drop_to_endorse()?)));
+        let sent = sent.map(|it| (it, Some(manager)));
+        for ((group, dropped), by) in sent.chain(noted_drops.iter().map(|&it| (it, None))) {
+            self.endorsements.entry((group, dropped.drive, dropped.since)).or_default().insert(by);
+        }
+    }
+
+    /// Whether it could not activate this record, if it led the group.
+    pub fn awaits_endorsement(&self, group: &GroupRecord) -> bool {
+        group.drop_to_endorse().is_some_and(|dropped| {
+            let by = self.endorsements.get(&(group.id, dropped.drive, dropped.since));
+            by.is_none_or(|by| by.len() < 2 && !by.contains(&None))
+        })
     }
 
     /// Gives its answer to any announcements.
@@ -247,6 +277,10 @@ impl Server {
         let unenrolled = (0..self.bays.len()).filter(|&it| self.bays[it].known_starts.is_none());
         requests.extend(unenrolled.map(|index| ToManager::Enrol(self.enrolment(index))));
         let is_ours = |drive| self.bays.iter().any(|bay| bay.drive == drive);
+        let led = self.routes.values().map(|it| &it.record).filter(|it| is_ours(it.primary));
+        requests.extend(
+            led.filter(|it| self.awaits_endorsement(it)).map(|it| ToManager::AskToEndorse(it.id)),
+        );
         let counted = self.routes.values().filter(|route| route.record.counted().any(is_ours));
         let proposals = counted.filter_map(|route| proposal(&route.record, working, script));
         let ours = |proposal: &Proposal| self.working().any(|drive| drive == proposal.primary);
@@ -314,7 +348,12 @@ impl Server {
                         && bay.verifications.get(&route.record.id) == Some(&route.record.config),
                     state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
                         true if script.overruled_have_more => CopyState::LeftAlone,
-                        _ => state(&route.record, bay.drive, working, script),
+                        _ => match state(&route.record, bay.drive, working, script) {
+                            CopyState::Serving if self.awaits_endorsement(&route.record) => {
+                                CopyState::Peering
+                            }
+                            state => state,
+                        },
                     },
                 })
                 .chain(let_go(bay))
@@ -323,6 +362,7 @@ impl Server {
             map_versions: bay.map_versions,
             losses: bay.losses.clone(),
             disagreements: bay.disagreements.clone(),
+            estranged: bay.estranged.clone(),
             counters: DriveCounters::default(),
         };
         let drives = self.bays.iter().enumerate().map(describe).collect();

@@ -275,14 +275,14 @@ fn copysets_that_cannot_be_emptied_are_passed_over() {
 /// then on that is the only place that the others see. They are so many that the first gets no second turn.
 #[test]
 fn new_servers_are_filled_although_the_scattered_copies_cannot_move() {
-    let mut fleet = Fleet::new(15, 15, 12, 0);
+    let mut fleet = Fleet::new(15, 45, 12, 0);
     fleet.settle();
     let groups = fleet.world.groups();
     let (set, rack) = (drives_of(&groups[0]), |drive| server_of(drive) as usize % 15);
     let others = Vec::from_iter((0..15).filter(|&it| set.iter().all(|&drive| rack(drive) != it)));
     fleet.world.script.sizes = groups.iter().map(|it| (it.id, MEAN_GROUP_BLOCKS)).collect();
     fleet.world.run(3);
-    fleet.add_servers(others.iter().copied().cycle().take(48));
+    fleet.add_servers(others.iter().copied().cycle().take(30));
     // They have enrolled, and the balancer has yet to look.
     (0..60).for_each(|_| fleet.world.tick());
     for (group, &server) in groups.iter().filter(|it| drives_of(it) == set).zip(&others[..3]) {
@@ -295,7 +295,7 @@ fn new_servers_are_filled_although_the_scattered_copies_cannot_move() {
         fleet.world.put_group(&group);
     }
     fleet.world.run(40);
-    let is_new = |drive| server_of(drive) >= 15;
+    let is_new = |drive| server_of(drive) >= 45;
     let with_data = fleet.groups().filter(|it| fleet.world.script.size(it.id) > 0);
     let moved = with_data.flat_map(drives_of).filter(|&it| is_new(it)).count();
     assert!(moved > 300 && fleet.groups().count() == groups.len(), "only {moved} copies moved");

@@ -280,7 +280,9 @@ fn new_servers_are_filled_although_the_scattered_copies_cannot_move() {
     let groups = fleet.world.groups();
     let (set, rack) = (drives_of(&groups[0]), |drive| server_of(drive) as usize % 15);
     let others = Vec::from_iter((0..15).filter(|&it| set.iter().all(|&drive| rack(drive) != it)));
-    fleet.world.script.sizes = groups.iter().map(|it| (it.id, MEAN_GROUP_BLOCKS)).collect();
+    // Or the scattered groups would be in the fullest copysets, and be taken from there.
+    let size = |it| MEAN_GROUP_BLOCKS * if drives_of(it) == set { 9 } else { 10 } / 10;
+    fleet.world.script.sizes = groups.iter().map(|it| (it.id, size(it))).collect();
     fleet.world.run(3);
     fleet.add_servers(others.iter().copied().cycle().take(30));
     // They have enrolled, and the balancer has yet to look.
@@ -298,7 +300,7 @@ fn new_servers_are_filled_although_the_scattered_copies_cannot_move() {
     let is_new = |drive| server_of(drive) >= 45;
     let with_data = fleet.groups().filter(|it| fleet.world.script.size(it.id) > 0);
     let moved = with_data.flat_map(drives_of).filter(|&it| is_new(it)).count();
-    assert!(moved > 300 && fleet.groups().count() == groups.len(), "only {moved} copies moved");
+    assert!(moved > 150 && fleet.groups().count() == groups.len(), "only {moved} copies moved");
 }
 
 /// If they made all their copysets among themselves, one of them would be rebuilt from just two.

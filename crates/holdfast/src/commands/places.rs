@@ -162,8 +162,9 @@ fn await_drain(
          `holdfast status`. If they cannot be had, or are not wanted, run `holdfast remove` now, which \
          gives them up"
     );
-    if !at_last {
-        eprintln!("Nothing is left on {place}.");
+    match at_last {
+        true => eprintln!("Giving up the blocks that only {place} may have."),
+        false => eprintln!("Nothing is left on {place}."),
     }
     Ok(())
 }

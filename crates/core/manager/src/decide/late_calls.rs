@@ -63,12 +63,6 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
             let group = |key| if let Key::Group(id) = key { Some(Topic::Group(id)) } else { None };
             edit.keys().filter_map(group).collect()
         }
-        // The drain stands, and may be this call's own. Only more of its drives have been found dead.
-        Request::Drain { place }
-            if notices::find(view, place).is_ok_and(|it| map.notices.draining.contains(&it)) =>
-        {
-            Vec::new()
-        }
         Request::Drain { place }
         | Request::Undrain { place }
         | Request::Remove { place }

@@ -14,6 +14,7 @@ use super::rebuild::racks;
 use super::{Step, erasure};
 use crate::COPIES;
 use crate::api::{DriveCondition, Error, ErrorKind, Place, PlaceKind};
+use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
 
@@ -23,10 +24,15 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 type Outcome = Result<Step<Place>, Error>;
 
-pub fn drain(view: View, place: &Place) -> Outcome {
+/// `seen` is the revision that the caller saw before its first try.
+pub fn drain(view: View, place: &Place, seen: Option<Revision>) -> Outcome {
     let scope = find(view, place)?;
+    let has_changed = |topic| seen.is_some_and(|seen| view.map.last_change(topic) > seen);
     if !view.map.notices.draining.contains(&scope) {
         check_room_elsewhere(view, &scope)?;
+    } else if view.map.duties_around(&scope).iter().any(has_changed) {
+        // A repeat of the call that began the drain says nothing of what has gone dark since.
+        return Ok(Step::Done(scope.place()));
     }
     Ok(change(view.map, &scope, |notices| {
         notices.draining.insert(scope.clone());

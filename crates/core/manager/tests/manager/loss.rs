@@ -465,6 +465,7 @@ fn a_drive_that_goes_dark_during_its_drain_is_waited_for_by_a_damaged_survivor()
             Request::Drain { place: Place { kind: PlaceKind::Drive, name: away.to_string() } };
         world.servers[server].up = !was_away_before;
         world.run(5);
+        let seen = world.status(0).revision;
         world.call(0, drain.clone()).unwrap();
         world.servers[server].up = true;
         world.run(3);
@@ -473,9 +474,17 @@ fn a_drive_that_goes_dark_during_its_drain_is_waited_for_by_a_damaged_survivor()
         (world.script.primaries_say, world.servers[server].up) =
             (Some(CopyState::Stalled(stall)), false);
         world.run(2 * GRACE_S);
+        world.call_as_of(0, drain.clone(), seen).expect("it is a late repeat");
+        world.run(5);
+        // Its server is back, but cannot find it yet.
+        let server = &mut world.servers[server];
+        (server.up, server.bays[0].is_open) = (true, false);
+        server.bays[0].state = DriveState::Failed("no such device".into());
+        world.run(15);
         assert!(!world.groups()[0].tail_given_up, "nobody has given the drive up");
         assert_says(&world.status(0), "`holdfast drain` gives them up");
-        world.call(0, drain).unwrap();
+        let seen = world.status(0).revision;
+        world.call_as_of(0, drain, seen).unwrap();
         world.run(10);
         assert!(world.groups()[0].tail_given_up);
     }

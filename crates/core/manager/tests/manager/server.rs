@@ -47,6 +47,8 @@ pub struct Bay {
     /// In which config it was last told to read all of a copy.
     pub verifications: BTreeMap<GroupId, u32>,
     pub full: bool,
+    /// If not, its server cannot say which drive it is.
+    pub is_open: bool,
     pub headroom: Headroom,
     pub blocks: u64,
 }
@@ -118,6 +120,7 @@ impl Bay {
             kept: BTreeSet::new(),
             verifications: BTreeMap::new(),
             full: false,
+            is_open: true,
             headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
         }
@@ -332,7 +335,7 @@ impl Server {
         };
         let describe = |(index, bay): (usize, &Bay)| DriveReport {
             slot: format!("slot{index}"),
-            drive: Some(bay.drive),
+            drive: bay.is_open.then_some(bay.drive),
             state: bay.known_starts.map_or(DriveState::Starting, |_| bay.state.clone()),
             capacity_blocks: bay.blocks,
             used_blocks: routes_of(bay).map(|route| size(route, bay)).sum::<u64>()

@@ -18,4 +18,4 @@ may have the block. A copy from before an accepted loss is still erased at once,
 
 - A drive that restarts at that moment does not disown its writes. If it is taken back, it is left alone again, and the operator is asked twice.
 - A drive that is taken back proves blocks by its own head. If the operator trusted an old image that held a cut-off write, and that write then rots on every copy, the drive supplies the block that the true
-  history had there. Forgetting the head would end that. But it would also lose blocks after an oath that was true, since only a head can prove the block behind a successor's marker.
+  history had there. That is within what [a false oath may cost](../docs/promises.md) (C7 and Q12). Forgetting the head would end that. But it would also lose blocks after an oath that was true, since only a head can prove the block behind a successor's marker.

@@ -16,3 +16,6 @@ The note also makes a move back to such a drive wait for a verification. A chang
 **The cost.** A group with a lost block merges nothing more while such a drive is dark, and `status` says so. The first damage after a drive has been released costs its group one change of its record. No format changed.
 
 **Its limits.** A record notes the last six such drives. One that was taken for failed or replaced is not waited for.
+
+**The review**, by reading, found no wait without end and no note that is dropped too soon. It found that a copy which is [left alone](bug-discard-erases-the-last-copy.md) leaves the record while its drive is up, and so was
+not noted. It now is (`left-alone-copy-is-not-waited-for`).

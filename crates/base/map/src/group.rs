@@ -77,8 +77,8 @@ pub struct GroupRecord {
     /// The drives that were away when an operator trusted a survivor or accepted a loss, and those that
     /// have returned with saved writes which the group lacks.
     pub overruled: Vec<Overruled>,
-    /// The last few drives that were away when they were taken off the record, and may still have their
-    /// copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
+    /// The last few drives that were away or left alone when they were taken off the record, and may still have
+    /// their copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
     pub let_go: Vec<DriveId>,
 }
 

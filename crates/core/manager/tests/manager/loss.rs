@@ -555,6 +555,7 @@ fn nobody_is_told_to_overwrite_a_block_that_a_copy_which_is_left_alone_may_have(
     primary.bays[0].losses.push(Loss { group: group.id, volume, block: 3 });
     world.run(3);
     assert_says(&world.status(0), "a copy that is left alone may have it");
+    assert!(world.groups()[0].may_have_old_copies(), "a merge would move the marker");
 }
 
 /// Such a drive takes no role in the group, so it would never answer a call to be its witness.

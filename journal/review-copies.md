@@ -31,6 +31,11 @@ All of this is by reading.
 
 A drive that fails one read while it is asked for a block counts as asked. We did not pursue that.
 
+## Seeds
+
+With the first two commits of fixes, seeds from 8300000 failed in 0 of 1,641 runs of `twolost`, 0 of 422 of `loss`, 0 of 321 of `erasures`, 0 of 145 of `tails`, 0 of 143 of `full` and 1 of 612 of `attrition`. That one was the
+simulator's mistake. Its eager operator removed a drained drive, as `status` advised, between two listings that a rebuild of the map must leave the same.
+
 ## Changes to tests that nobody had reviewed
 
 - **The simulator's excuses.** Every line that was removed made it stricter: a lost write is no longer forgiven, nor is any error in an exposed group, and one cap went from 20% to 12%. Five excuses are new. Each is

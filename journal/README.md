@@ -145,6 +145,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
+- [A drive that went dark during its drain was given up](bug-drain-gives-up-a-drive-that-goes-dark.md)
+- [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
@@ -209,7 +211,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
 - [Status said to overwrite good data when a snapshot had lost a block](bug-status-confuses-layers.md)
 - [Status often named no full drive while guests were refused](bug-full-drive-is-reported-by-chance.md)
-- [New servers can stay empty in a cluster that is called balanced](bug-new-servers-stay-empty.md)
+- [New servers stayed empty in a cluster that was called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)

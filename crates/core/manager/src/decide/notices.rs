@@ -14,6 +14,7 @@ use super::rebuild::racks;
 use super::{Step, erasure};
 use crate::COPIES;
 use crate::api::{DriveCondition, Error, ErrorKind, Place, PlaceKind};
+use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
 
@@ -23,12 +24,25 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 type Outcome = Result<Step<Place>, Error>;
 
-pub fn drain(view: View, place: &Place) -> Outcome {
+/// `seen` is the revision that the caller saw before its first try.
+pub fn drain(view: View, place: &Place, seen: Option<Revision>) -> Outcome {
     let scope = find(view, place)?;
+    let has_changed = |topic| seen.is_some_and(|seen| view.map.last_change(topic) > seen);
     if !view.map.notices.draining.contains(&scope) {
         check_room_elsewhere(view, &scope)?;
+    } else if view.map.duties_around(&scope).iter().any(has_changed) {
+        // A repeat of the call that began the drain says nothing of what has gone dark since.
+        return Ok(Step::Done(scope.place()));
     }
-    Ok(change(view.map, &scope, |notices| _ = notices.draining.insert(scope.clone())))
+    Ok(change(view.map, &scope, |notices| {
+        notices.draining.insert(scope.clone());
+        let drives = view.map.drives_in(&scope);
+        notices.drained_while_away.extend(drives.filter(|&drive| is_dead(view, drive)));
+    }))
+}
+
+fn is_dead(view: View, drive: DriveId) -> bool {
+    !view.is_up(drive) && view.absent_for(drive) >= DEAD_AFTER
 }
 
 /// Also lets back what has limped there, and undoes the removal of the whole place. A part that was removed by itself stays so: it may
@@ -38,6 +52,7 @@ pub fn undrain(view: View, place: &Place) -> Outcome {
     check_no_wider_notice(map, &scope, map.notices.draining.iter(), "being drained")?;
     Ok(change(map, &scope, |notices| {
         notices.draining.retain(|other| !includes(map, &scope, other));
+        notices.drained_while_away.retain(|&drive| !map.covers(&scope, drive));
         forget_limps(map, &scope, notices);
         if map.drives_in(&scope).all(|drive| notices.removed.contains(&drive)) {
             notices.removed.retain(|&drive| !map.covers(&scope, drive));
@@ -60,6 +75,7 @@ pub fn remove(view: View, place: &Place) -> Outcome {
         notices.removed.extend(map.drives_in(&scope));
         forget_limps(map, &scope, notices);
         notices.draining.retain(|other| !includes(map, &scope, other));
+        notices.drained_while_away.retain(|&drive| !map.covers(&scope, drive));
         notices.maintenance.retain(|other, _| !includes(map, &scope, other));
     }))
 }
@@ -94,13 +110,19 @@ pub fn pause_balancer(map: &Mirror, balancer_paused: bool) -> Step<()> {
     save(map, Notices { balancer_paused, ..map.notices.clone() }).map_or(Step::Done(()), Step::Edit)
 }
 
-/// Ends any maintenance whose time is up.
+/// Ends any maintenance whose time is up, and notes the return of drives that were drained as dead.
 pub fn expire(view: View) -> Option<Edit> {
     let is_over = |window: &Window| view.time_left(window).is_zero();
-    let (scope, _) = view.map.notices.maintenance.iter().find(|(_, window)| is_over(window))?;
-    tracing::warn!("the maintenance of {} has run out", scope.place());
+    let ended = view.map.notices.maintenance.iter().find(|(_, window)| is_over(window));
+    if ended.is_none() && !view.map.notices.drained_while_away.iter().any(|&it| view.is_up(it)) {
+        return None;
+    }
     let mut notices = view.map.notices.clone();
-    notices.maintenance.remove(scope);
+    notices.drained_while_away.retain(|&drive| !view.is_up(drive));
+    if let Some((scope, _)) = ended {
+        tracing::warn!("the maintenance of {} has run out", scope.place());
+        notices.maintenance.remove(scope);
+    }
     save(view.map, notices)
 }
 
@@ -172,9 +194,7 @@ fn find_drive(view: View, name: &str) -> Option<DriveId> {
 fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
     let (map, mut capacities) = (view.map, BTreeMap::<&str, f64>::new());
     let leaves = |drive| map.is_leaving(drive) || map.covers(scope, drive);
-    let is_dead = map
-        .drives_in(scope)
-        .all(|drive| !view.is_up(drive) && view.absent_for(drive) >= DEAD_AFTER);
+    let is_dead = map.drives_in(scope).all(|drive| is_dead(view, drive));
     for (&drive, record) in &map.drives {
         // One that is away may turn out to have been replaced by another that is draining.
         let may_return =

@@ -452,6 +452,44 @@ fn a_damaged_survivor_waits_until_an_operator_gives_the_other_copies_up() {
     assert!(!world.groups()[0].tail_given_up, "the group serves again");
 }
 
+/// A planned drain does not say that the drive is gone for good. Nor does that of a drive that came back.
+#[test]
+fn a_drive_that_goes_dark_during_its_drain_is_waited_for_by_a_damaged_survivor() {
+    for was_away_before in [false, true] {
+        let mut world = World::healthy(4, 8, 1);
+        world.script.slow_catch_up = true;
+        let group = world.groups().remove(0);
+        let (survivor, away) = (group.primary, group.members[2].drive);
+        let server = world.servers.iter().position(|it| it.bays[0].drive == away).unwrap();
+        let drain =
+            Request::Drain { place: Place { kind: PlaceKind::Drive, name: away.to_string() } };
+        world.servers[server].up = !was_away_before;
+        world.run(5);
+        let seen = world.status(0).revision;
+        world.call(0, drain.clone()).unwrap();
+        world.servers[server].up = true;
+        world.run(3);
+
+        let stall = Stall::SurvivorIsDamaged { survivor, missing: vec![away] };
+        (world.script.primaries_say, world.servers[server].up) =
+            (Some(CopyState::Stalled(stall)), false);
+        world.run(2 * GRACE_S);
+        world.call_as_of(0, drain.clone(), seen).expect("it is a late repeat");
+        world.run(5);
+        // Its server is back, but cannot find it yet.
+        let server = &mut world.servers[server];
+        (server.up, server.bays[0].is_open) = (true, false);
+        server.bays[0].state = DriveState::Failed("no such device".into());
+        world.run(15);
+        assert!(!world.groups()[0].tail_given_up, "nobody has given the drive up");
+        assert_says(&world.status(0), "`holdfast drain` gives them up");
+        let seen = world.status(0).revision;
+        world.call_as_of(0, drain, seen).unwrap();
+        world.run(10);
+        assert!(world.groups()[0].tail_given_up);
+    }
+}
+
 /// The first group's survivor waits for an operator, and its third copy is away. Gives that copy's
 /// drive and server.
 fn stall_without_the_third_copy(world: &mut World) -> (DriveId, usize) {
@@ -555,6 +593,18 @@ fn nobody_is_told_to_overwrite_a_block_that_a_copy_which_is_left_alone_may_have(
     primary.bays[0].losses.push(Loss { group: group.id, volume, block: 3 });
     world.run(3);
     assert_says(&world.status(0), "a copy that is left alone may have it");
+    assert!(world.groups()[0].may_have_old_copies(), "a merge would move the marker");
+}
+
+#[test]
+fn a_drained_drive_is_not_called_empty_while_it_keeps_newer_writes() {
+    let mut world = World::healthy(5, 5, 1);
+    let away = leave_the_third_copy_alone(&mut world);
+    let place = Place { kind: PlaceKind::Drive, name: away.to_string() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(60);
+    let drain = world.status(0).drains.remove(0);
+    assert!(drain.copies_left == 0 && drain.may_have_lost_blocks, "{drain:?}");
 }
 
 /// Such a drive takes no role in the group, so it would never answer a call to be its witness.

@@ -12,3 +12,5 @@ rollback. The running guest was then let into the next attachment, as if it had 
 **Tests.** `in_use::a_guest_keeps_its_disk_although…` uses a real QEMU. `identity::a_guest_that_the_gateway_has_cut_off…` catches `cut-off-passes-for-a-hang-up`.
 
 **The cost.** If the disk is unplugged before QEMU has reconnected, a detach needs `--force`.
+
+**Review.** A reviewer read the fix, and found no way to break it.

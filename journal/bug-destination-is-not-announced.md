@@ -20,7 +20,11 @@ If it is the owner that cannot reach the managers, it dates the second guest by 
 `known_bug_a_writer_that_the_managers_never_hear_of_overtakes_nobody` shows the latter. Such an owner need not even know that there is a destination. So it would have to hold back every new guest's first write until a manager
 had answered, and promise L6 says that attached volumes work without managers. To keep both promises, the groups would have to store who has written, and a new owner ask them all. We have not built that.
 
+A host that the guest has just left says `Present` only once it has been invited again. So a destination that is started there without an invitation, against the guide, is not held back.
+
 **Tests.** `migration::a_destination_does_not_start_until_the_managers_have_heard_of_it` uses real QEMUs over both frontends. `identity::every_destination_moves_the_date_on…` catches `destination-greeted-unannounced`
 and `second-destination-undated`.
 
 **The cost.** A destination's QEMU starts later by one change in etcd, for each of its disks. While no manager can be reached it does not start, where it used to take its guest and stall at the first write.
+
+**Review.** A reviewer read the fix, and found no way to break it.

@@ -13,3 +13,5 @@ but that is true only of a write that has been acknowledged.
 **Test.** `whole_writes::a_write_may_be_half_done_although_all_its_pieces_are_refused` catches `refused-repeat-never-landed`. It has both whole blocks and a patch, which is resent in another way.
 
 **The cost.** A snapshot may wait for space on account of a write of which nothing had landed.
+
+**Review.** A reviewer read the fix, and found no way to break it.

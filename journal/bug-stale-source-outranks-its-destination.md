@@ -34,8 +34,11 @@ We could refuse B whenever it was started while both C and their source ran. Tha
 guest to a file and ends, and B restores it, the order of events is that of two ordinary migrations under libvirt.
 
 **What the simulator found.** In seed 8800494 of `migrations` a destination flushed while it waited, its source then wrote for the first time, and the destination was refused. The real QEMU sent no such flush in any
-of our six records, so the simulated destination now only reads, as its description had always said. That changes a fault test's workload. If an operator makes a waiting QEMU flush, it can be refused in this way.
+of our six records, so the simulated destination now only reads, as its description had always said. That changes a fault test's workload. Nor did one of two destinations under libvirt flush at all before its first write. The other did so 70 ms before it, which we take for its guest's.
 
 **Tests.** `migration::a_source_that_was_started_after_its_destination_cannot_be_continued` plays both stories with real QEMUs. `identity::a_destination_that_has_flushed…` catches `parting-flush-ignored`.
 
-**The cost.** One more number in a relayed question, in the answer to a flush and in a guest's note. It is part of wire protocol 16.
+**The cost.** One more number in a relayed question, in the answer to a flush and in a guest's note. It is part of wire protocol 16. If an operator makes a waiting QEMU flush, as by reopening its disk, and its source then
+writes for the first time, the guest gets `EIO` when it arrives.
+
+**Review.** A reviewer read the fix, and found the simulator's workload narrower by just that case, which no ordinary migration has.

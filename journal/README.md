@@ -100,11 +100,13 @@ Those commands are now in `holdfast-lab`.
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
+- [A hostile review of the gateway's fixes](review-gateway.md)
 - [A hostile review of announcements, rivals and quorums](review-quorums.md)
 - [A hostile review of the map and its rebuild](review-map.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
+- [A hostile review of witnesses, succession and unsaved tails](review-witnesses.md)
 - [A hostile review of the package](review-package.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
@@ -136,9 +138,16 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
+- [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
+- [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
+- [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
+- [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
+- [A volume stayed behind its guest, if the source ended while its gateway was down](bug-volume-stays-behind-its-guest.md)
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
+- [A drive that went dark during its drain was given up](bug-drain-gives-up-a-drive-that-goes-dark.md)
+- [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
@@ -203,7 +212,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
 - [Status said to overwrite good data when a snapshot had lost a block](bug-status-confuses-layers.md)
 - [Status often named no full drive while guests were refused](bug-full-drive-is-reported-by-chance.md)
-- [New servers can stay empty in a cluster that is called balanced](bug-new-servers-stay-empty.md)
+- [New servers stayed empty in a cluster that was called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)

@@ -16,5 +16,8 @@ that the map was current. The guide told the operator to empty etcd by hand.
 **A smaller fix beside it.** A delete said that it was waiting to be saved, when all its groups but a stalled one had erased the volume. Those groups now count as
 having saved it: `intents::a_delete_that_enough_gaps_prove_does_not_wait_for_a_stalled_group`, with the planted bug `gaps-save-no-delete`.
 
+**The command also said too much.** The independent check once saw it call a map current, just before silent drives returned with changes that had never been saved,
+and the managers refused that map. No drive that was running could have known (Q14). It now claims only that the map has every saved change.
+
 **The review** found that the warning had no way out, so it now names the drives and ends with their removal. It also found that the first
 rebuild's record outranked the one that returned, which has [since been fixed](bug-returning-record-loses-to-the-rebuilt-one.md).

@@ -113,7 +113,8 @@ impl World<'_> {
     fn compare_map(&mut self, name: &'static str, before: &str) -> Result<(), Failure> {
         self.wait_out_storm()?;
         let after = self.describe_map()?;
-        if after != before {
+        let stays = |line: &&str| !self.nemesis.places_removed.iter().any(|it| it == line);
+        if after.lines().filter(stays).ne(before.lines().filter(stays)) {
             let detail = format!("{name}: it was\n{before}\nand is\n{after}");
             return Err(self.failure("the rebuilt map differs", detail));
         }

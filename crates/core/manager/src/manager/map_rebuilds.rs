@@ -60,7 +60,8 @@ enum Stage {
 
 impl Stage {
     fn not_needed() -> Self {
-        let why = "etcd holds a map that the drives have confirmed, so it is current";
+        let why = "etcd holds a map that the drives have confirmed, so it has every change that was \
+                   saved. If a silent drive returns with a later one, `status` will ask for a rebuild";
         Self::Ended(State::NotNeeded, why.to_owned())
     }
 }

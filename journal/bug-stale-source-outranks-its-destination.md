@@ -1,6 +1,6 @@
 # A stale source wrote, because it had been started after its destination
 
-Promise O5. It was a known issue, and was thought to have no fix.
+Promise O5. It was a known issue, and was thought to have no fix. [A part is left](#what-is-left), and the fix caused [a lesser bug](#a-destination-that-flushes-while-it-waits), which is open.
 
 **How it showed.** Two destinations, C and then B, are started while their source runs.
 
@@ -15,7 +15,7 @@ B's write succeeded in both, with a stale memory of the disk in the second. C th
 in both stories, and had not measured that. Behind a recording proxy, QEMU 10.0 sent one more request in story 2: B flushed as the guest left it, although the guest was paused and had never written. Over vhost-user
 the gateway makes a flush of its own when the last ring stops.
 
-**The fix.** No QEMU flushes before its guest has arrived. The owner's answer to a visitor's flush now names the newest writer, and the destination's note keeps the first such answer. Any other writer overtakes it.
+**The fix.** Left to itself, QEMU does not flush before its guest has arrived. The owner's answer to a visitor's flush now names the newest writer, and the destination's note keeps the first such answer. Any other writer overtakes it.
 The flush is answered before the migration can end, so the note is there before C can write.
 
 **What we decided against.**
@@ -33,12 +33,36 @@ Over vhost-user QEMU sends nothing for a guest that is paused for all its stay, 
 We could refuse B whenever it was started while both C and their source ran. That would fail every guest that moves on while its last source has not been ended, and would still not end the bug: if the source saves the
 guest to a file and ends, and B restores it, the order of events is that of two ordinary migrations under libvirt.
 
-**What the simulator found.** In seed 8800494 of `migrations` a destination flushed while it waited, its source then wrote for the first time, and the destination was refused. The real QEMU sent no such flush in any
-of our six records, so the simulated destination now only reads, as its description had always said. That changes a fault test's workload. Nor did one of two destinations under libvirt flush at all before its first write. The other did so 70 ms before it, which we take for its guest's.
-
 **Tests.** `migration::a_source_that_was_started_after_its_destination_cannot_be_continued` plays both stories with real QEMUs. `identity::a_destination_that_has_flushed…` catches `parting-flush-ignored`.
 
-**The cost.** One more number in a relayed question, in the answer to a flush and in a guest's note. It is part of wire protocol 16. If an operator makes a waiting QEMU flush, as by reopening its disk, and its source then
-writes for the first time, the guest gets `EIO` when it arrives.
+**The cost.** One more number in a relayed question, in the answer to a flush and in a guest's note. It is part of wire protocol 16. The fix also caused the next bug.
 
-**Review.** A reviewer read the fix, and found the simulator's workload narrower by just that case, which no ordinary migration has.
+**Review.** A reviewer read the fix.
+
+## A destination that flushes while it waits
+
+Promise O4. This is open, and `known_bug_a_destination_that_flushes_before_its_source_writes_is_refused` shows it.
+
+**How it showed.** In seed 8800494 of `migrations` a destination flushed while it waited, and its source then wrote for the first time. The guest got `EIO` when it arrived.
+The real QEMU sent no such flush in any of our six records. Nor did one of two destinations under libvirt flush at all before its first write. The other did so 70 ms before it, which we take for its guest's.
+But an operator may make a waiting QEMU flush, as by reopening its disk.
+
+**Why it stays.** A opens the disk, and then B does. B flushes, A writes for the first time, and B writes.
+
+| | B flushed because | B's write must |
+|---|---|---|
+| 1 | it was made to while it waited. The guest came from A afterwards. | succeed |
+| 2 | the guest was leaving it for A, as in the story above | fail |
+
+The requests are the same, in the same order, so to ignore the flush in story 1 brings back the stale write in story 2. An error costs a restart, and a stale write can ruin a file system. So we keep the fix.
+
+| Option | Why not |
+|---|---|
+| Let the flush count only if some guest has written before it | In story 2 nobody need have. |
+| Let it count only against a writer that was started with `-incoming` | A source keeps that option if its guest once migrated there, so the bug would stay. And a booted source that is continued after the guest has left it would no longer overtake B. |
+| Ignore a flush while the destination [listens on its port](bug-destination-starts-before-its-source.md#the-fix-for-a-port-in-the-command-line) | This would mend `-incoming tcp:HOST:PORT`, but not `defer`. The lane would read the host's sockets and processes at each such flush, and a mistaken look would admit the stale write. We did not build it, for a flush that we have not seen QEMU send. |
+
+**The simulator.** We first stopped its waiting destinations from flushing. That made a fault test less strict, and hid every other bug that such a flush might have, so they flush again.
+The excuse `flushed-first` forgives only the refusal, and only if the destination sent a flush while it waited and before any write of its source had succeeded, its gateway has noted an answer, and
+that source has sent a write. All data is judged as ever. It was used in 3 of 1,201 seeds, one of them 8800494, and its cap is 1%.
+We also made the owner refuse every destination that had flushed, and `migrations_under_faults` failed at once.

@@ -45,6 +45,7 @@ impl World<'_> {
             may_be_refused: false,
             depends_on: None,
             started_first: false,
+            flushed_before: None,
             boots_uninvited: false,
             deposed: false,
             connections: Vec::new(),

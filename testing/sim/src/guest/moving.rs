@@ -4,17 +4,17 @@
 //! writes the disk again.
 
 use holdfast_checker::Request;
-use holdfast_gateway::GuestId;
+use holdfast_gateway::{GuestId, Host};
 
 use super::{Disk, Guest};
 use crate::dice::Dice;
-use crate::world::{Core, MachineId, Pid, World};
+use crate::world::{Core, MachineId, Pid, Process, World};
 
 /// What a guest's process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
     Running,
-    /// A migration's destination, which only reads.
+    /// A migration's destination, which only reads and flushes.
     Incoming,
     /// It sends nothing of its own accord.
     Stopped,
@@ -31,8 +31,6 @@ impl Part {
             (Self::Left, _) => Request::Flush,
             (Self::Incoming, Some(extent)) if disk.touched.is_empty() => Request::Read(extent),
             (Self::Incoming, Some(_)) => Request::Read(dice.pick(&disk.touched)),
-            // A QEMU's flush shows that its guest has arrived.
-            (Self::Incoming, None) => disk.workload.regions().next().map_or(usual, Request::Read),
             _ => usual,
         }
     }
@@ -61,6 +59,28 @@ impl World<'_> {
         let Some(Core::Lane(lane)) = &self.processes[pid].core else { return None };
         let mut reports = lane.report().volumes.into_iter();
         Some(reports.find(|it| it.volume == self.disks[disk].info.id)?.generation)
+    }
+
+    /// The disk's running guest, if none of its writes has succeeded yet.
+    pub(super) fn unwritten_source(&self, disk: usize) -> Option<GuestId> {
+        let is_source = |it: &&Guest| it.disk == disk && !it.deposed && it.part != Part::Incoming;
+        let source = self.guests().find(is_source)?.id;
+        (!self.disks[disk].writers.contains(&source)).then_some(source)
+    }
+
+    /// Whether this lane's guest flushed while it waited, and its source then wrote for the first time.
+    ///
+    /// Each counts a little before its guest hears of it: the flush once the gateway has noted the
+    /// answer, and the write once the owner has begun it.
+    pub(super) fn has_flushed_first(&self, pid: Pid, id: GuestId) -> bool {
+        let Process { guests, machine, .. } = &self.processes[pid];
+        let Some(guest) = guests.iter().find(|it| it.id == id) else { return false };
+        let is_answered = || {
+            let notes = self.machines[*machine].memory.residents();
+            notes.iter().any(|it| it.guest == id && it.last_writer.is_some())
+        };
+        let has_written = |source| self.disks[guest.disk].would_be_writers.contains(&source);
+        guest.flushed_before.is_some_and(has_written) && is_answered()
     }
 
     pub fn guest_mut(&mut self, id: GuestId) -> Option<&mut Guest> {

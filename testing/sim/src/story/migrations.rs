@@ -2,7 +2,8 @@
 //!
 //! Invariant: both ends are one guest to the checker, so nothing that either was told is done may be
 //! lost. A guest may get an error only if another really was started beside it, or if it is a
-//! destination that started before its source had opened the disk, which is a known issue.
+//! destination that started before its source had opened the disk, or flushed before its source had
+//! written. Those two are known issues.
 
 use holdfast_checker::Request;
 use holdfast_gateway::{GuestId, Host, Program};
@@ -148,11 +149,13 @@ impl World<'_> {
         self.calm()
     }
 
-    /// Only a destination that has been refused for starting first is started again.
+    /// Only a destination that has been refused for starting or flushing first is started again.
     fn end_early_start(&mut self, migration: Migration) -> Result<(), Failure> {
         let mut was_refused = false;
         for guest in self.processes.iter_mut().flat_map(|process| &mut process.guests) {
-            was_refused |= std::mem::take(&mut guest.started_first) && guest.refusals > 0;
+            let was_early =
+                std::mem::take(&mut guest.started_first) | guest.flushed_before.take().is_some();
+            was_refused |= was_early && guest.refusals > 0;
         }
         if was_refused { self.start_afresh(migration) } else { Ok(()) }
     }

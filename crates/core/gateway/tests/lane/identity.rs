@@ -614,8 +614,29 @@ fn an_owner_tells_a_flush_its_newest_writer_and_holds_the_guests_reads_to_that()
     }
 }
 
-/// The same story over vhost-user, with a guest that was paused all the while, so that there is no flush.
-/// That looks just like a guest that comes from the earlier destination.
+/// Its guest has not arrived, but an operator makes it flush. Its source, which opened the disk before it,
+/// then writes for the first time. That looks just like a guest that has passed through.
+#[test]
+#[should_panic(expected = "a rightful guest gets errors")]
+fn known_bug_a_destination_that_flushes_before_its_source_writes_is_refused() {
+    for flushes in [false, true] {
+        let mut rig = with_arrival(Origin::Local(NEWCOMER));
+        if flushes {
+            let tag = rig.begin(Request::Flush);
+            let id = rig.relayed.pop().unwrap().id;
+            let flushed = relay::Answer::Flushed { newest_writer: 0 };
+            relay_from(&mut rig, THERE, id, Body::Answer(flushed));
+            assert_eq!(rig.answer(tag), DONE);
+        }
+        change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
+        let is_refused = rig.ask(write(0, 1)) == SUPERSEDED;
+        assert!(flushes || !is_refused, "the flush is not the cause");
+        assert!(!is_refused, "a rightful guest gets errors");
+    }
+}
+
+/// A guest passes through it over vhost-user, and writes at a destination that was started earlier. It was
+/// paused all the while, so there is no flush. That looks just like a guest that comes from the earlier one.
 #[test]
 #[should_panic(expected = "a stale guest takes the volume")]
 fn known_bug_a_source_that_was_started_after_its_destination_can_be_continued() {

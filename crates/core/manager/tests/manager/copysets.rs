@@ -382,6 +382,28 @@ fn the_balancer_of_a_large_cluster_moves_no_group_in_circles() {
     );
 }
 
+/// The fleet more than doubles, which leaves it with too many copysets. Dissolving one makes a drive short,
+/// and filling that drive again feeds a copyset that is dissolved in the next round.
+#[test]
+#[should_panic(expected = "moves a group in circles")]
+fn known_bug_dissolving_and_evening_out_undo_each_other() {
+    let mut fleet = Fleet::new(15, 15, 12, 0);
+    fleet.settle();
+    fleet.world.script.sizes = fleet.groups().map(|it| (it.id, MEAN_GROUP_BLOCKS)).collect();
+    fleet.add_servers((0..12).cycle().take(20));
+    let (mut places, mut arrivals) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+    for _ in 0..900 {
+        fleet.world.run(1);
+        for group in fleet.groups().filter(|it| it.moving.is_none() && it.onward.is_empty()) {
+            if places.insert(group.id, drives_of(group)) != Some(drives_of(group)) {
+                let times = arrivals.entry((group.id, drives_of(group))).or_default();
+                *times += 1;
+                assert!(*times < 10, "the balancer moves a group in circles");
+            }
+        }
+    }
+}
+
 /// Few drives and lumpy groups leave some drive out of tolerance for good, and so the balancer always
 /// has a reason to look for a move. Half of the fleets have first had a drive replaced.
 #[test]

@@ -106,6 +106,7 @@ Those commands are now in `holdfast-lab`.
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
 - [A hostile review of witnesses, succession and unsaved tails](review-witnesses.md)
+- [A hostile review of placement, drains, maintenance, status and limps](review-operations.md)
 - [A hostile review of the package](review-package.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
@@ -193,6 +194,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A surplus copy was erased before anybody had seen that the others had rotted](bug-copy-is-erased-before-the-rot-is-seen.md)
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
+- [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
+- [Dissolving copysets and evening out data undo each other](bug-dissolving-undoes-evening-out.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)

@@ -67,6 +67,14 @@ pub fn remove(view: View, place: &Place) -> Outcome {
         let why = format!("{place} still holds {copies} copies; drain it first");
         return Err(ErrorKind::Conflict.because(why));
     }
+    // Switched off with its vote, it would count as dark, and one more loss could stop the managers.
+    let electorates = [&map.electorate].into_iter().chain(&map.next_electorate);
+    let is_emptied = |drive| view.is_up(drive) && map.is_leaving(drive) && map.load(drive) == 0;
+    let mut voters = electorates.flat_map(|it| it.voters()).map(|it| it.drive);
+    if voters.any(|drive| map.covers(&scope, drive) && is_emptied(drive)) {
+        let why = format!("{place} has yet to hand its votes to the other drives; try again");
+        return Err(ErrorKind::Unavailable.because(why));
+    }
     // Somebody may have ended its drain, and begun another that counts on it.
     if map.drives_in(&scope).any(|drive| !map.is_leaving(drive)) {
         check_room_elsewhere(view, &scope)?;

@@ -236,6 +236,22 @@ fn an_empty_server_that_its_rack_needs_is_not_removed() {
     world.call(0, remove).unwrap();
 }
 
+/// Its last copy has only just gone.
+#[test]
+fn a_server_is_not_removed_until_it_has_lost_its_vote() {
+    let mut world = World::healthy(4, 8, 1);
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    let drive = world.servers[0].bays[0].drive;
+    while world.load(drive) > 0 {
+        world.tick();
+    }
+    let remove = Request::Remove { place: server("server0") };
+    let refusal = world.call(0, remove.clone()).unwrap_err();
+    assert!(refusal.kind == ErrorKind::Unavailable && refusal.message.contains("votes"));
+    world.run(10);
+    world.call(0, remove).unwrap();
+}
+
 #[test]
 fn a_drain_that_cannot_finish_is_refused() {
     let mut world = World::healthy(3, 3, 2);

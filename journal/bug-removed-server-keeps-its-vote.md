@@ -1,0 +1,14 @@
+# A removed server was switched off with its vote
+
+**How it showed.** In seed 4 of the simulator's `reshape` profile, a server was removed and switched off just after its last copy had gone. Another drive then died. The drives that were left had half of the votes, so
+the managers changed nothing more, and every group waited for an operator's `map confirm`.
+
+**The cause.** A drained drive loses its vote in the first election after its last copy has gone. `remove` did not wait for that, and said that the server could be switched off.
+
+**The fix.** A removal is put off while a running drive that has been emptied still has a vote. The command tries again by itself.
+
+**The test** is `a_server_is_not_removed_until_it_has_lost_its_vote`, with the planted bug `voter-is-removed`. The simulator's test is unchanged.
+
+**The cost.** A removal can take one election longer, and waits for as long as too few drives run to hold one.
+
+**What is left.** The API can remove an empty drive that was never drained, and that does not wait. `holdfast remove` always drains first.

@@ -13,7 +13,7 @@ use super::balance::{self, FULLEST};
 use super::rebuild::racks;
 use super::{Step, erasure};
 use crate::COPIES;
-use crate::api::{DriveCondition, Error, ErrorKind, Place, PlaceKind};
+use crate::api::{DriveCondition, Duty, Error, ErrorKind, Place, PlaceKind};
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
@@ -69,7 +69,8 @@ pub fn remove(view: View, place: &Place) -> Outcome {
     }
     // Switched off with its vote, it would count as dark, and one more loss could stop the managers.
     let electorates = [&map.electorate].into_iter().chain(&map.next_electorate);
-    let is_emptied = |drive| view.is_up(drive) && map.is_leaving(drive) && map.load(drive) == 0;
+    let is_emptied =
+        |drive| view.is_up(drive) && map.duty(drive) == Duty::Draining && map.load(drive) == 0;
     let mut voters = electorates.flat_map(|it| it.voters()).map(|it| it.drive);
     if voters.any(|drive| map.covers(&scope, drive) && is_emptied(drive)) {
         let why = format!("{place} has yet to hand its votes to the other drives; try again");

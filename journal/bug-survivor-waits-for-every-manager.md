@@ -28,6 +28,12 @@ endorse as real ones do. `a_manager_that_has_restarted_on_this_side…` has a se
 Three older planted bugs were hidden for the same reason, so their tests are now played with two managers there as well. `peering/tests.rs` has the primary's side, and
 `testing/model/tests/splits.rs` fails without any one rule. The planted bugs are `survivor-needs-every-manager`, `one-manager-endorses-a-drop`, `half-of-the-drives-endorse-a-drop` and `served-drop-is-endorsed-again`.
 
+**The fix caused a way to two histories,** which a review found by reading. A survivor of two silent copies had needed every manager, and so could not tie with another. It now needed only half of them.
+A group counts four copies in the middle of a move. If the servers and an even number of managers were then split in halves, each pair of copies left the other behind, and both went on.
+So every announced change that has rivals now needs a read quorum or most managers as well. With an odd number of managers that changes nothing. With an even number, a survivor waits if exactly half of them
+and exactly half of the servers run, as it did before. The test is `two_pairs_of_copies_do_not_each_go_on_with_half_of_the_managers`, with the planted bug `half-of-the-managers-release-a-pair`.
+The model has three drives and three managers, so it could not show this.
+
 ## What is left
 
 The same stall comes if two of three managers are silent, or restart, together with the two copies. L6 allows for only one, but L4 has no such limit, so it is a known issue

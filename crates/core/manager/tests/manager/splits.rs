@@ -188,6 +188,33 @@ fn two_copies_do_not_each_go_on_if_the_smaller_part_has_most_managers() {
     assert_that_none_has_parted(&world, &before, &theirs);
 }
 
+/// A group in the middle of a move counts four copies, so each half can take the other's two for silent.
+#[test]
+fn two_pairs_of_copies_do_not_each_go_on_with_half_of_the_managers() {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    lose_manager(&mut world, 1);
+    for (own, other) in [(0, 2), (2, 0)] {
+        world.managers[own].core.expect_testimonies([other].into_iter());
+    }
+    world.run(3);
+    let has_two_here = |it: &GroupRecord| it.counted().filter(|&it| server(it) < 3).count() == 2;
+    let mut group = world.groups().into_iter().find(has_two_here).unwrap();
+    let fourth = (3..6).map(drive).find(|&it| !group.counts(it)).unwrap();
+    group.config += 1;
+    group.standbys.retain(|&it| it != fourth);
+    let rack = RackId::named(&world.servers[server(fourth)].rack);
+    let counted_since = Some(group.config);
+    group.members.push(Member { drive: fourth, rack, counted_since, was_counted: true });
+    world.put_group(&group);
+
+    let theirs = split(&mut world, 1, 3, 6).remove(group.id.0 as usize);
+    run_only(&mut world, 0..3);
+    let ours = world.groups().remove(group.id.0 as usize);
+    assert!(ours.awaited().all(|it| !theirs.awaits(it)), "they have not tried to");
+    assert!(is_held(&world, &ours) || is_held(&world, &theirs), "it has gone on under both maps");
+}
+
 /// A dropped copy has returned. The other side counts it before it drops this side's, and so seems to keep two.
 #[test]
 fn a_copy_that_first_recruits_another_does_not_go_on_beside_its_rival() {

@@ -102,6 +102,7 @@ Those commands are now in `holdfast-lab`.
 - [A hostile review](review.md)
 - [A hostile review of the gateway's fixes](review-gateway.md)
 - [A hostile review of announcements, rivals and quorums](review-quorums.md)
+- [A hostile review of the map and its rebuild](review-map.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
@@ -145,6 +146,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
+- [A drive that went dark during its drain was given up](bug-drain-gives-up-a-drive-that-goes-dark.md)
+- [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
@@ -209,7 +212,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Merges on a full drive stopped half way](bug-merges-stop-half-way.md)
 - [Status said to overwrite good data when a snapshot had lost a block](bug-status-confuses-layers.md)
 - [Status often named no full drive while guests were refused](bug-full-drive-is-reported-by-chance.md)
-- [New servers can stay empty in a cluster that is called balanced](bug-new-servers-stay-empty.md)
+- [New servers stayed empty in a cluster that was called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
@@ -231,6 +234,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
 - [A rebuild could put a part of the map to use](bug-rebuild-finishes-a-part.md)
 - [A rebuild undid commands that succeeded meanwhile under another etcd](bug-rebuild-undoes-the-other-etcds-commands.md)
+- [A rebuild trusted a record that had never served](bug-rebuild-trusts-a-drop-that-never-served.md)
 - [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
 - [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)

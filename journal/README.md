@@ -102,6 +102,7 @@ Those commands are now in `holdfast-lab`.
 - [A hostile review](review.md)
 - [A hostile review of the gateway's fixes](review-gateway.md)
 - [A hostile review of announcements, rivals and quorums](review-quorums.md)
+- [A second review of endorsements, embargoes and noted deletes](review-failovers.md)
 - [A hostile review of the map and its rebuild](review-map.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)

@@ -21,4 +21,7 @@ so a drive that nobody has allowed cannot keep it restarting.
 for one that is destroyed. So seconds after a cut, a late drive passed [the gate](bug-let-go-drive-erases-the-last-copy.md), and its group stopped waiting for its blocks. Such a drive is now reported as unopened, which managers
 treat as they do a dark server's. `a_drive_that_cannot_be_opened_is_waited_for…` catches `late-drive-is-given-up`. That was reviewed by reading, and held.
 
+**That caused a stall.** A size of zero stood for a drive that had not been opened, but a dead one can open and have that size. Its rebuild and its groups' merges then waited for the grace period.
+The outside check's story `deleted-snapshots-make-room` showed it. A drive now remembers whether it was opened. `a_drive_that_opens_with_no_blocks_has_failed` catches `empty-drive-passes-for-late`.
+
 **The cost.** Under systemd, a server restarts for each batch of late drives. A drive that has died and vanished by a restart is rebuilt after the grace period, where it took 4 s. The wire format changed.

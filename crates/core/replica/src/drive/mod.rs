@@ -40,6 +40,8 @@ const LOOK_AT_RECOVERY_EVERY: Duration = Duration::from_micros(500);
 
 pub struct Drive {
     slot: String,
+    /// Its size does not show this, since a dead drive can open and have none.
+    was_opened: bool,
     blocks: u64,
     sync_method: SyncMethod,
     claimant: Arc<Claimant>,
@@ -82,6 +84,7 @@ impl Drive {
             has_turn: false,
             ownership: None,
             slot,
+            was_opened: true,
             blocks,
             sync_method,
             stage,
@@ -97,6 +100,7 @@ impl Drive {
             has_turn: false,
             ownership: None,
             slot,
+            was_opened: false,
             blocks: 0,
             sync_method: SyncMethod::default(),
             stage: Stage::Failed { id: None, reason },
@@ -107,7 +111,7 @@ impl Drive {
     }
 
     pub fn was_never_opened(&self) -> bool {
-        self.blocks == 0
+        !self.was_opened
     }
 
     pub fn open(&mut self) -> Option<&mut OpenDrive> {

@@ -2,6 +2,7 @@
 
 mod formats;
 mod old_maps;
+mod opening;
 mod probes;
 mod scrub;
 mod shared_device;

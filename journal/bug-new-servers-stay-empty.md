@@ -15,7 +15,7 @@ The list of full copysets passes over those that have no group to spare. Each of
 
 **The test** is `new_servers_are_filled_although_the_scattered_copies_cannot_move`, which builds such a family on 15 servers and adds 576 drives, with the planted bug `scattered-copies-end-the-search`.
 
-The long test's story was run again with the fix. The new servers were given 23,113 groups' worth, and the fullest drive ended at 1.05 times the mean. It then lost a rack and had stopped moving when we ended the run, before that step's checks.
+The long test's story was run again with the fix. The new servers were given 23,113 groups' worth, and the fullest drive ended at 1.05 times the mean. It then lost a rack and settled at 1.07. Every step was within the test's limits, in one run of one.
 
 **The cost.** A drive that finds nothing to gather in one round may make a copyset elsewhere instead of waiting. A survey tries up to four lists for each needy drive.
 

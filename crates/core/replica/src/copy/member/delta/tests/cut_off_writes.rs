@@ -88,6 +88,23 @@ fn known_bug_a_witness_that_misses_four_epochs_keeps_its_cut_off_write() {
     assert_eq!(block_from_a_witness_that_missed(4), zeroed(EPOCH.at(1)), "a saved block is lost");
 }
 
+/// Only a break still says where its epoch ended. The next witness's delta begins there, so the group
+/// would be lost with its counted copies if this one vouched for less.
+#[test]
+fn a_witness_keeps_its_saved_writes_when_only_a_break_shows_that_the_last_was_cut_off() {
+    let mut witness = Rig::standby();
+    witness.write(2, BEFORE.at(7));
+    witness.write(2, BEFORE.at(7));
+    let (follow, epoch) = (in_the_background(), |round| Epoch { round, ..EPOCH });
+    let broken = follow.lineage.clone().extended_to(EPOCH.at(1)).resumed_in(epoch(2));
+    let lineage = (2..=5).map(|round| epoch(round).at(1)).fold(broken, Lineage::extended_to);
+    let settled = lineage.last();
+    witness.oldest_listing = Some(settled);
+    witness.follow(epoch(9), Follow { lineage, settled, ..follow });
+    let stretch = Stretch { base: BASE, through: EPOCH.at(1), config: EPOCH.config };
+    assert_eq!((witness.block(2), witness.info().stretches), (zeroed(EPOCH.at(1)), vec![stretch]));
+}
+
 /// An attempt at peering gave it the authority's last write. It may have missed the one before.
 #[test]
 fn a_write_that_came_with_a_delta_is_taken_back_as_far_as_the_last_delta_reached() {

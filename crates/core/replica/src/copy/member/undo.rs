@@ -7,9 +7,11 @@
 //! Invariant: whatever a drive claims to hold, it also holds beneath its unsettled writes. So those that
 //! lie over a gap are made final before the drive claims to have filled it.
 
-use holdfast_block::Version;
+use std::collections::BTreeMap;
+
+use holdfast_block::{BlockSet, ObjectKey, Version};
 use holdfast_store::{Refusal, Unsettled};
-use holdfast_wire::peer::Delta;
+use holdfast_wire::peer::{Delta, Lineage};
 
 use super::damage::Damage;
 use super::history::History;
@@ -50,6 +52,18 @@ pub fn take_back_cut_off_writes(cx: &mut Context, history: &History, damage: &mu
             damage.suspect(object, blocks);
         }
     }
+}
+
+/// The blocks of unsettled writes that are too old for the history to say whether they were cut off.
+pub fn doubtful_blocks(cx: &Context, history: &Lineage) -> BTreeMap<ObjectKey, BlockSet> {
+    let mut doubtful = BTreeMap::new();
+    for (version, object, blocks) in cx.local.store.unsettled(cx.group()) {
+        if history.is_beyond_ends(version) {
+            let all = doubtful.entry(object).or_insert(BlockSet::EMPTY);
+            *all = all.union(blocks);
+        }
+    }
+    doubtful
 }
 
 /// Must come before any claim to hold more of the past. The drive has had all of that beneath each of

@@ -164,31 +164,39 @@ fn a_write_over_a_gap_is_final_once_the_drive_claims_to_have_filled_it() {
     }
 }
 
-/// An earlier witness has what it lacks. If the lineage has forgotten where this drive's epoch ended,
-/// the write stays on top until it is too late for that.
+/// What a successor has beneath a cut-off write over its gap. An earlier witness has that block.
+fn block_of_a_successor_with_a_gap(later_epochs: u32) -> Content {
+    let (mut witness, mut rig) = (Rig::named(), Rig::with_a_gap());
+    witness.source = [(1, BEFORE.at(6))].into();
+    witness.follow(EPOCH, in_the_background());
+    witness.promise(Epoch { round: 2, ..EPOCH });
+    rig.write(1, BEFORE.at(7));
+    let link = Supplier { incarnation: witness.token, is_link: true, ..standby_at(BEFORE.at(7)) };
+    let latest = Supplier { drive: C, newer_than: BEFORE.at(7), ..standby_at(LATER.at(0)) };
+    let end = |round| Epoch { config: 3, round }.at(1);
+    let lineage =
+        (0..later_epochs).map(end).fold(in_the_background().lineage, Lineage::extended_to);
+    (rig.earlier_witness, rig.oldest_listing) = (Some(witness.into()), None);
+    rig.recount(&[B, A], &[W]);
+    let follow = Follow { lineage, background: false, ..in_the_background() };
+    rig.follow(
+        Epoch { config: 3, round: 9 },
+        Follow { roll_forward: vec![link, latest], ..follow },
+    );
+    rig.block(1).content
+}
+
+/// If the lineage has forgotten where this drive's epoch ended, the write stays on top until it is too
+/// late to take the earlier witness's block.
 #[test]
 fn a_successor_uncovers_nothing_stale_beneath_a_write_over_its_gap() {
-    for (later_epochs, left) in [(1, Content::Zero), (4, Content::Lost)] {
-        let (mut witness, mut rig) = (Rig::named(), Rig::with_a_gap());
-        witness.source = [(1, BEFORE.at(6))].into();
-        witness.follow(EPOCH, in_the_background());
-        witness.promise(Epoch { round: 2, ..EPOCH });
-        rig.write(1, BEFORE.at(7));
-        let link =
-            Supplier { incarnation: witness.token, is_link: true, ..standby_at(BEFORE.at(7)) };
-        let latest = Supplier { drive: C, newer_than: BEFORE.at(7), ..standby_at(LATER.at(0)) };
-        let end = |round| Epoch { config: 3, round }.at(1);
-        let lineage =
-            (0..later_epochs).map(end).fold(in_the_background().lineage, Lineage::extended_to);
-        (rig.earlier_witness, rig.oldest_listing) = (Some(witness.into()), None);
-        rig.recount(&[B, A], &[W]);
-        let follow = Follow { lineage, background: false, ..in_the_background() };
-        rig.follow(
-            Epoch { config: 3, round: 9 },
-            Follow { roll_forward: vec![link, latest], ..follow },
-        );
-        assert_eq!(rig.block(1).content, left);
-    }
+    assert_eq!([1, 4].map(block_of_a_successor_with_a_gap), [Content::Zero, Content::Lost]);
+}
+
+#[test]
+#[should_panic(expected = "a saved block is lost")]
+fn known_bug_a_successor_that_misses_four_epochs_passes_over_a_block_in_its_gap() {
+    assert_eq!(block_of_a_successor_with_a_gap(4), Content::Zero, "a saved block is lost");
 }
 
 /// A repair would find that write on another old copy, after a guest has read the block beneath.

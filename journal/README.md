@@ -106,6 +106,7 @@ Those commands are now in `holdfast-lab`.
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
 - [A hostile review of witnesses, succession and unsaved tails](review-witnesses.md)
+- [A second review of tails, full drives and the gate](review-tails.md)
 - [A hostile review of the package](review-package.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
@@ -272,6 +273,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
 - [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
 - [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
+- [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)

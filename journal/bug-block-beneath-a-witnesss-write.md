@@ -50,4 +50,4 @@ An operator may trust it in that case, and only then.
 **The review** looked for a stale block beneath pulled blocks, stretches, repairs and abandoned attempts, and found none. It found the changed tests as strict as before. A witness that took
 its writes back did not look at what it had uncovered, and so could forget a marker. It now does.
 
-**What is left.** A history remembers where its last four epochs ended. A witness that is named again, or is the successor, after more epochs than that cannot tell that its write was cut off.
+**What is left.** A history remembers where its last four epochs ended. What a witness does after more than that [has its own entry](bug-witness-misses-four-epochs.md).

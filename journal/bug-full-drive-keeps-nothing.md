@@ -36,3 +36,12 @@ A review found that. It is now told how much of the delta is saved (`successor-h
 
 **What is left.** A checkpoint saves tails in free rows of metadata, and still settles one for which there are too few (`known_bug_a_drive_without_free_rows…`). About a thousand rows are always free, and a large drive
 has 262,144, of which each volume in each of its groups takes one. Refusing writes instead would need rows set aside for every group's whole window.
+
+## The last second's writes
+
+**Open.** A drive saves what is settled only once a second. So after a restart, a successor or a recruit takes up to a second of saved writes for unsettled, and keeps the blocks beneath them until its group serves.
+If those exceed the room that it has, reserve included, the group waits until a volume is deleted. Nothing is lost. Before this fix such a drive gave the older blocks up instead.
+The test is `known_bug_a_full_successor_or_recruit…`, in `sync/room_tests.rs`. No fix was tried.
+
+Making such blocks final when room runs out would bring back the lost block. The better fix is for the source to know exactly what is settled. Each unsettled record of its journal already says so, and
+the store could keep that beside the group's head. What is left to hold twice is then one window of writes. That changes the drive's format.

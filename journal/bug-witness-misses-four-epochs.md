@@ -1,0 +1,41 @@
+# A witness that had missed four epochs misjudged its last writes
+
+The remainder of [the block beneath a witness's cut-off write](bug-block-beneath-a-witnesss-write.md). A lineage remembers where its last four epochs ended. A witness that is named again after more than that
+could err in either direction. Each costs data only if the counted copies are then destroyed before any witness has widened its delta.
+
+## It took saved writes back
+
+**How it showed.** By reading, and then in a unit test. The witness's epoch ended in a break, such as a power cut, which cut off its last write. Four epochs later it took back every write that it did not know to be
+settled, saved or not, and its stretch ended before them. The next witness's delta began after them, so no successor could join the two, and the whole group was lost.
+
+**The cause.** `Lineage::shared_with` saw that the break had cut the write off. But it looked for that epoch's end only among the last four, and so fell back on the epoch before.
+
+**The fix.** It looks among the breaks too. A break that is left from an abandoned attempt can name a write that a later break cuts off, so only an end that the history contains is believed.
+
+**Tests.** `a_witness_keeps_its_saved_writes…` failed before the fix, and catches `break-ends-no-epoch`. `two_lineages_know_that_they_part_at_a_break…` catches `abandoned-break-is-believed`.
+
+## It kept a cut-off write
+
+**How it showed.** It was a known bug. Without a break, a lineage gives an old write the benefit of the doubt. The witness's new delta began after that write, so nothing undid it, and the epoch's first operations
+settled it. The saved block beneath then read as an error on a successor.
+
+**The fix.** The history cannot say whether the write was cut off, but the source's block can. Before it records a delta with a later base, a witness compares the blocks of those unsettled writes that are too old
+to be judged. That is a small part of what its widening would do later, by the same rules.
+
+| Option | Why not |
+|---|---|
+| Remember more epochs | It only puts the loss off. |
+| Take the doubtful writes back | Some may be saved, and only here. That is the first bug. |
+| Leave no gap, as a witness with four stretches does | Guests would wait for all that it has missed. |
+
+**Tests.** `a_witness_that_misses_four_epochs_compares_its_last_writes` is the known bug's test, and catches `doubtful-write-is-not-compared`. The source that it plays now has the saved block, as a real one would.
+
+**The cost.** Such a witness fetches at most the blocks of its tail while guests wait, sixteen objects at a time. No format changed.
+
+Neither fix has had a review, or a run on real processes.
+
+## What is left
+
+A successor has no source that could judge its writes. If it was itself a witness with a gap, it keeps a doubtful write while it takes the earlier witness's delta, which fills that gap. When the last delta shows that
+the write was cut off, the block beneath has been passed over, and reads as an error (`known_bug_a_successor_that_misses_four_epochs…`). It is never stale. A fix would ask the earlier witnesses again for each block
+that the last delta uncovers, before the gap counts as filled. That reorders the steps of a succession, and was not tried.

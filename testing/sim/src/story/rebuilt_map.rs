@@ -113,8 +113,11 @@ impl World<'_> {
     fn compare_map(&mut self, name: &'static str, before: &str) -> Result<(), Failure> {
         self.wait_out_storm()?;
         let after = self.describe_map()?;
-        let stays = |line: &&str| !self.nemesis.places_removed.iter().any(|it| it == line);
-        if after.lines().filter(stays).ne(before.lines().filter(stays)) {
+        let is_removed = |line: &&str| {
+            self.nemesis.places_removed.iter().any(|it| it == line)
+                && !after.lines().any(|it| it == *line)
+        };
+        if after.lines().ne(before.lines().filter(|line| !is_removed(line))) {
             let detail = format!("{name}: it was\n{before}\nand is\n{after}");
             return Err(self.failure("the rebuilt map differs", detail));
         }

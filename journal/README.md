@@ -102,11 +102,14 @@ Those commands are now in `holdfast-lab`.
 - [A hostile review](review.md)
 - [A hostile review of the gateway's fixes](review-gateway.md)
 - [A hostile review of announcements, rivals and quorums](review-quorums.md)
+- [A second review of endorsements, embargoes and noted deletes](review-failovers.md)
 - [A hostile review of the map and its rebuild](review-map.md)
 - [A hostile review of copies, markers and erasure](review-copies.md)
 - [A hostile review of what keeps tenants apart](review-tenants.md)
 - [A hostile review of the store and of drives](review-store.md)
 - [A hostile review of witnesses, succession and unsaved tails](review-witnesses.md)
+- [A hostile review of placement, drains, maintenance, status and limps](review-operations.md)
+- [A second review of tails, full drives and the gate](review-tails.md)
 - [A hostile review of the package](review-package.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
@@ -194,6 +197,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A surplus copy was erased before anybody had seen that the others had rotted](bug-copy-is-erased-before-the-rot-is-seen.md)
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
+- [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
+- [Dissolving copysets and evening out data undo each other](bug-dissolving-undoes-evening-out.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)
@@ -274,6 +279,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
 - [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
 - [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
+- [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)

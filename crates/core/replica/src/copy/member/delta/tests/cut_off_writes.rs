@@ -64,6 +64,7 @@ fn block_from_a_witness_that_missed(epochs: u32) -> Block {
     let mut witness = Rig::standby();
     witness.write(2, BEFORE.at(7));
     witness.write(2, BEFORE.at(7));
+    witness.source.insert(2, EPOCH.at(1));
     let follow = in_the_background();
     let ends = (0..=epochs).map(|it| Epoch { round: 1 + it, ..EPOCH }.at(1));
     let lineage = ends.fold(follow.lineage.clone(), Lineage::extended_to);
@@ -83,9 +84,26 @@ fn a_witness_that_is_named_again_takes_its_cut_off_write_back() {
 
 /// The lineage no longer says where that write's epoch ended.
 #[test]
-#[should_panic(expected = "a saved block is lost")]
-fn known_bug_a_witness_that_misses_four_epochs_keeps_its_cut_off_write() {
+fn a_witness_that_misses_four_epochs_compares_its_last_writes() {
     assert_eq!(block_from_a_witness_that_missed(4), zeroed(EPOCH.at(1)), "a saved block is lost");
+}
+
+/// Only a break still says where its epoch ended. The next witness's delta begins there, so the group
+/// would be lost with its counted copies if this one vouched for less.
+#[test]
+fn a_witness_keeps_its_saved_writes_when_only_a_break_shows_that_the_last_was_cut_off() {
+    let mut witness = Rig::standby();
+    witness.write(2, BEFORE.at(7));
+    witness.write(2, BEFORE.at(7));
+    witness.source.insert(2, EPOCH.at(1));
+    let (follow, epoch) = (in_the_background(), |round| Epoch { round, ..EPOCH });
+    let broken = follow.lineage.clone().extended_to(EPOCH.at(1)).resumed_in(epoch(2));
+    let lineage = (2..=5).map(|round| epoch(round).at(1)).fold(broken, Lineage::extended_to);
+    let settled = lineage.last();
+    witness.oldest_listing = Some(settled);
+    witness.follow(epoch(9), Follow { lineage, settled, ..follow });
+    let stretch = Stretch { base: BASE, through: EPOCH.at(1), config: EPOCH.config };
+    assert_eq!((witness.block(2), witness.info().stretches), (zeroed(EPOCH.at(1)), vec![stretch]));
 }
 
 /// An attempt at peering gave it the authority's last write. It may have missed the one before.
@@ -146,31 +164,39 @@ fn a_write_over_a_gap_is_final_once_the_drive_claims_to_have_filled_it() {
     }
 }
 
-/// An earlier witness has what it lacks. If the lineage has forgotten where this drive's epoch ended,
-/// the write stays on top until it is too late for that.
+/// What a successor has beneath a cut-off write over its gap. An earlier witness has that block.
+fn block_of_a_successor_with_a_gap(later_epochs: u32) -> Content {
+    let (mut witness, mut rig) = (Rig::named(), Rig::with_a_gap());
+    witness.source = [(1, BEFORE.at(6))].into();
+    witness.follow(EPOCH, in_the_background());
+    witness.promise(Epoch { round: 2, ..EPOCH });
+    rig.write(1, BEFORE.at(7));
+    let link = Supplier { incarnation: witness.token, is_link: true, ..standby_at(BEFORE.at(7)) };
+    let latest = Supplier { drive: C, newer_than: BEFORE.at(7), ..standby_at(LATER.at(0)) };
+    let end = |round| Epoch { config: 3, round }.at(1);
+    let lineage =
+        (0..later_epochs).map(end).fold(in_the_background().lineage, Lineage::extended_to);
+    (rig.earlier_witness, rig.oldest_listing) = (Some(witness.into()), None);
+    rig.recount(&[B, A], &[W]);
+    let follow = Follow { lineage, background: false, ..in_the_background() };
+    rig.follow(
+        Epoch { config: 3, round: 9 },
+        Follow { roll_forward: vec![link, latest], ..follow },
+    );
+    rig.block(1).content
+}
+
+/// If the lineage has forgotten where this drive's epoch ended, the write stays on top until it is too
+/// late to take the earlier witness's block.
 #[test]
 fn a_successor_uncovers_nothing_stale_beneath_a_write_over_its_gap() {
-    for (later_epochs, left) in [(1, Content::Zero), (4, Content::Lost)] {
-        let (mut witness, mut rig) = (Rig::named(), Rig::with_a_gap());
-        witness.source = [(1, BEFORE.at(6))].into();
-        witness.follow(EPOCH, in_the_background());
-        witness.promise(Epoch { round: 2, ..EPOCH });
-        rig.write(1, BEFORE.at(7));
-        let link =
-            Supplier { incarnation: witness.token, is_link: true, ..standby_at(BEFORE.at(7)) };
-        let latest = Supplier { drive: C, newer_than: BEFORE.at(7), ..standby_at(LATER.at(0)) };
-        let end = |round| Epoch { config: 3, round }.at(1);
-        let lineage =
-            (0..later_epochs).map(end).fold(in_the_background().lineage, Lineage::extended_to);
-        (rig.earlier_witness, rig.oldest_listing) = (Some(witness.into()), None);
-        rig.recount(&[B, A], &[W]);
-        let follow = Follow { lineage, background: false, ..in_the_background() };
-        rig.follow(
-            Epoch { config: 3, round: 9 },
-            Follow { roll_forward: vec![link, latest], ..follow },
-        );
-        assert_eq!(rig.block(1).content, left);
-    }
+    assert_eq!([1, 4].map(block_of_a_successor_with_a_gap), [Content::Zero, Content::Lost]);
+}
+
+#[test]
+#[should_panic(expected = "a saved block is lost")]
+fn known_bug_a_successor_that_misses_four_epochs_passes_over_a_block_in_its_gap() {
+    assert_eq!(block_of_a_successor_with_a_gap(4), Content::Zero, "a saved block is lost");
 }
 
 /// A repair would find that write on another old copy, after a guest has read the block beneath.

@@ -3,6 +3,7 @@
 Each draws what happens before, during and after that, so give them many seeds. Their tenant's blocks are cold.
 """
 
+import itertools
 import time
 
 from cluster import GONE, PATIENCE, wait_until
@@ -211,3 +212,18 @@ def cut_offs_in_turn(w):
     cluster.must("scrub", "--wait")  # It compares the copies.
     destroy_two_racks(w)
     w.do("every volume and snapshot to be read", tenant.read_everything)
+
+
+@story_alone(light_load=True)
+def standbys_hang_before_a_cut(w):
+    """A rack's drives and one more hang, a second before the power goes. That one's neighbour does not return.
+
+    Some group loses a copy and both its standbys, although a fourth drive is fit. The managers pause meanwhile.
+    """
+    cluster, tenant = w.cluster, ColdTenant(w, 24 * MIB)
+    for hung, half in itertools.permutations(cluster.racks, 2):
+        neighbour, dead = shuffled(w, cluster.named("server", half))
+        hanging = [*cluster.named("server", hung), neighbour]
+        cut_off(w, tenant, [server for server in cluster.named("server") if server not in hanging], dead)
+        cluster.start()
+        cluster.wait_healthy()

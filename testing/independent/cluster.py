@@ -17,7 +17,7 @@ from pathlib import Path
 
 PATIENCE = int(os.environ.get("PATIENCE", 120))  # Seconds to wait for anything that should happen by itself.
 QUICKLY = ["--timeout", "10s"]
-EXISTS, GONE = ["already"], ["there is no", "There is no", "has no snapshot"]
+EXISTS, GONE = ["already"], ["there is no volume named", "there is no snapshot", "has no snapshot"]
 
 # `local up` gives all gateways the same settings, and only the first is to listen on TCP.
 GATEWAY_WRAPPER = """case "$*" in *gateway1.toml*) set -- "$@" --nbd-listen %s:%d ;; esac; exec "$@" """

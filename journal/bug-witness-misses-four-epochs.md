@@ -32,7 +32,8 @@ to be judged. That is a small part of what its widening would do later, by the s
 
 **The cost.** Such a witness fetches at most the blocks of its tail while guests wait, sixteen objects at a time. No format changed.
 
-Neither fix has had a review, or a run on real processes.
+**The review** found no fault. By reading, an end that is taken from a break is always earlier than the write that it stands in for, and the comparison ends for a deleted volume and spares the new epoch's writes.
+`a_witness_that_compares_its_last_writes…` adds a block that the source never had, and one that it has written since. Neither fix has had a run on real processes.
 
 ## What is left
 

@@ -88,6 +88,20 @@ fn a_witness_that_misses_four_epochs_compares_its_last_writes() {
     assert_eq!(block_from_a_witness_that_missed(4), zeroed(EPOCH.at(1)), "a saved block is lost");
 }
 
+/// Its writes to blocks 3 and 4 were cut off. The source never had the first block, and has written the other since.
+#[test]
+fn a_witness_that_compares_its_last_writes_keeps_only_those_that_the_source_has() {
+    let mut witness = Rig::standby();
+    (2..=4).for_each(|block| witness.write(block, BEFORE.at(7)));
+    let end = |round| Epoch { round, ..EPOCH }.at(1);
+    witness.source.extend([(2, end(1)), (4, end(3))]);
+    let follow = in_the_background();
+    let lineage = (1..=5).map(end).fold(follow.lineage.clone(), Lineage::extended_to);
+    witness.oldest_listing = Some(end(5));
+    witness.follow(Epoch { round: 9, ..EPOCH }, Follow { lineage, settled: end(5), ..follow });
+    assert_eq!([2, 3, 4].map(|it| witness.block(it).version), [end(1), Version::ZERO, end(3)]);
+}
+
 /// Only a break still says where its epoch ended. The next witness's delta begins there, so the group
 /// would be lost with its counted copies if this one vouched for less.
 #[test]

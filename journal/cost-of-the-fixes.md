@@ -63,3 +63,23 @@ last, on an overloaded machine, took 8.5 s for 8 GiB of holes, against 0.6 s bef
 
 Commits are no slower than in the table above, within this noise. The servers use about 60% more CPU than before the fixes, at a load where much of it is polling.
 Not timed: failovers, floods of small writes, and the reading that [precedes an erasure](bug-copy-is-erased-before-the-rot-is-seen.md).
+
+## With endorsed failovers
+
+`79b26d2` against `f1ab9fa`, by the same method. That adds [the endorsing of each drop](bug-survivor-waits-for-every-manager.md) and [witnesses' tails](bug-block-beneath-a-witnesss-write.md).
+
+| | `79b26d2` | `f1ab9fa` |
+|---|--:|--:|
+| Commit p50, µs | 405, 491, 385 | 551, 583, 591 |
+| Commit p99, ms | 1.94, 1.78, 1.74 | 2.29, 2.16, 2.19 |
+| Commit p99.9, ms | 5.0, 4.5, 3.9 | 11.6, 5.3, 4.7 |
+| Longest commit, ms | 8.3, 6.3, 6.8 | 24.3, 10.4, 13.1 |
+| Flush with nothing to save, p50, µs | 108, 125, 104 | 240, 257, 259 |
+| Writing 1 GiB, s | 0.88, 1.00, 0.90 | 0.85, 1.04, 0.95 |
+| Writing it again, s | 0.95, 0.98, 0.88 | 0.86, 0.94, 1.00 |
+| Servers' CPU for each write, µs | 841, 940, 664 | 969, 972, 974 |
+| Longest of three stalls when a server goes silent, ms | 109, 106, not reached | 156, 116, 117 |
+| Longest stall when a rack goes silent, ms | 111, 157, not reached | 121, 124, 159 |
+
+We stopped each run of `holdfast-lab stall` after 200 s, so the rack's figures are from one or two tries each, and one run reached neither fault.
+A failover may be some 10 ms slower. Not timed: one with a manager down, and a drive that is all but full.

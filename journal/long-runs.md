@@ -168,3 +168,13 @@ Another 478 seeds from 9200000 were limps, most of them thin links, and two of t
 
 We also read the replica's rules for leases, takeovers and checks under partitions, and found no fault. 150 runs each held one of ten kinds of partial partition for 30 s, in one direction or both. Guests were always served.
 The first pause was at most 1 s. A gateway that cannot reach a group's first member then waits about 0.5 s again every 13 s, when the lead is handed back.
+
+## Seeds from 310000000
+
+On `9cd4036a`, none of 5,930 seeds of all profiles failed. The reviews in this journal list the seeds that were run on later builds, each for a few profiles.
+
+| Profile and seed | What failed | Cause |
+|---|---|---|
+| `attrition` 8300424 | The rebuilt map differs. | The check was wrong: its own operator removed a drained drive between the two listings. It now allows for that. We did not replay the seed on that build. |
+| `reshape` 4 | The managers do not answer. | A server was removed while it still had a vote. [The review of operations](review-operations.md) has the fix. |
+| `migrations` 8800494 | A destination is refused. | [A known issue](bug-stale-source-outranks-its-destination.md), which a fix brought in. |

@@ -469,6 +469,8 @@ fn a_drive_whose_newer_writes_are_given_up_first_brings_back_a_lost_block() -> R
     // So no gateway remembers that write.
     scene.cluster.run("volume detach precious --force")?;
 
+    // Otherwise the last to die can drop the first, which then is no survivor.
+    scene.cluster.freeze(&servers)?;
     scene.cluster.kill(&servers)?;
     scene.cluster.roll_back_drive(&drives[0])?;
     scene.corrupt(0, &[LOST])?;

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Load, Role, Spec};
+use holdfast_campaign::{Cluster, Load, Role, Spec, eventually};
 
 use super::browser::Browser;
 use crate::support::{MIB, connect, json, noise, save, spec_with, workload};
@@ -41,8 +41,11 @@ fn it_shows_a_failure_and_its_repair() -> Result<()> {
     browser.await_text("#verdict", "Guests are served")?;
     browser.await_text("#problems", "A copy is missing")?;
     browser.await_text("#events", "Silent: 2 drives of server server2")?;
-    let top = cluster.run("top")?;
-    assert!(top.contains("vol0") && top.contains("Silent: 2 drives"), "{top}");
+    // That may ask another manager than the page does, and each notes events only once a second.
+    let top = eventually("the event in `top`", || {
+        Ok(Some(cluster.run("top")?).filter(|top| top.contains("Silent: 2 drives")))
+    })?;
+    assert!(top.contains("vol0"), "{top}");
     browser.photograph(&pictures.join("failure.png"))?;
 
     cluster.process("server2")?.drives.iter().try_for_each(|drive| cluster.wipe_drive(drive))?;

@@ -523,3 +523,42 @@ All three are mended. [The review of the package](review-package.md) found a fou
 The medley's first version passed 44 runs, and was nearly worthless: it missed the planted bug `write-replaces-what-lies-beneath` in 3 runs of 3. It now destroys the very drives that share a group with the dark
 one, and caught that bug in 2 runs of 6. Only runs of that version are counted above. The first version also missed `checkpoint-forgets-tails`, which was not tried again, and `cut-offs-in-turn` missed
 `stale-block-is-kept-beneath`, each in 3 runs of 3. So these stories say little about those two rules.
+
+### While the fixes landed
+
+| Commit | What was run | Runs | Failed |
+|---|---|--:|---|
+| `117ce642` | Stories about the map, servers and copies | 111 | 0 |
+| `02a42484` | The other stories, and those about the map again | 130 | 3: `early-destination`, and the first two below |
+| `7b9f2a79` | The longest stories | 66 | 1: the third below |
+| The same three | Stories at random for 90 s | 31 | 0 |
+
+1. **`map rebuild` called an old map current** (C5), in `failed-drives-return`. The map lacked only changes that had not been saved, which Q14 allows, and the command ran just before the returning drives had reported.
+   Its answer now claims less. The story was left as strict as it was, so it can fail like this again.
+2. **A fix had a bug.** A destroyed drive of no size was waited for like a late one, in `deleted-snapshots-make-room`. Mended in `34da5cd1`.
+3. **Open: [both standbys hang before a cut](bug-both-standbys-hang-before-a-cut.md)** (L3). It is older than these fixes.
+
+### After the last fix, on `f1ab9fa8`
+
+| What was run | Runs | Failed | Requests |
+|---|--:|--:|--:|
+| Every story but the next, seed 35001 | 200 | **1** | 2,253,242 |
+| `standbys-hang-before-a-cut`, waiting 30 s | 2 | **2** | not counted |
+| Stories at random: seeds 35101 to 35130 for 60 s, and 35201 to 35207 for 90 s | 37 | **3** | 3,662,850 |
+
+The random runs played 154 rounds on three, four or five racks. About half had `--partitions`, half `--second-fault` and half a grace of 2 s, and three were to end in `accept-loss`.
+
+No run lost a saved write, got a false success or had a process panic. No story said that it had missed its state.
+
+| Run | Whose fault | What happened |
+|---|---|---|
+| `early-destination`, `standbys-hang-before-a-cut` | The system's | Known issues. |
+| Seeds 35114, 35123 and 35129 | The check's | A tenant took a refused delete for done, because a new refusal says "there is nothing", and it looked for "there is no". So what it had not deleted was listed. In 35123 it then took that volume for a new clone, whose data was wrong. |
+
+The check now looks for whole phrases, which is stricter. With that, `short`, seed 35114 and the seven later seeds passed. Seeds 35123 and 35129 were traced in their diaries, and not played again.
+
+### What this does not show
+
+- Each story ran once on the last commit, and the random runs had about four rounds each.
+- Of the README's known issues, only those two have stories.
+- No real drive lost power, and no real QEMU took part.

@@ -2,9 +2,10 @@
 //! Its screenshots are left in `target/tmp/dashboard`.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Load, Role, Spec, eventually};
+use holdfast_campaign::{Cluster, Load, Role, Spec};
 
 use super::browser::Browser;
 use crate::support::{MIB, connect, json, noise, save, spec_with, workload};
@@ -42,10 +43,11 @@ fn it_shows_a_failure_and_its_repair() -> Result<()> {
     browser.await_text("#problems", "A copy is missing")?;
     browser.await_text("#events", "Silent: 2 drives of server server2")?;
     // That may ask another manager than the page does, and each notes events only once a second.
-    let top = eventually("the event in `top`", || {
-        Ok(Some(cluster.run("top")?).filter(|top| top.contains("Silent: 2 drives")))
-    })?;
-    assert!(top.contains("vol0"), "{top}");
+    let (mut top, began) = (cluster.run("top")?, Instant::now());
+    while !top.contains("Silent: 2 drives") && began.elapsed() < Duration::from_secs(5) {
+        top = cluster.run("top")?;
+    }
+    assert!(top.contains("vol0") && top.contains("Silent: 2 drives"), "{top}");
     browser.photograph(&pictures.join("failure.png"))?;
 
     cluster.process("server2")?.drives.iter().try_for_each(|drive| cluster.wipe_drive(drive))?;

@@ -97,6 +97,9 @@ Those commands are now in `holdfast-lab`.
 - [Modelling the protocol](modelling-the-protocol.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Judging snapshots, and what that found](judging-snapshots.md)
+- [Making the simulator more like a real site](simulating-a-real-site.md)
+- [Plots against the map](plots-against-the-map.md)
+- [Which test plays which of a hypervisor's attacks](hostile-hypervisor-tests.md)
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
@@ -125,6 +128,7 @@ Those commands are now in `holdfast-lab`.
 ## Bugs
 
 Each says how the bug showed, what caused it, how it was fixed and what that cost. [The README](../README.md#known-issues) lists those that are open.
+A name that begins `known_bug_` is that of a test while its bug was open. A reproduction or an original script is what first showed the bug, and is not kept here: the entry names the test that has replaced it.
 
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
 - [A group went on in both parts of a split cluster](bug-a-group-goes-on-in-both-parts-of-a-split.md)

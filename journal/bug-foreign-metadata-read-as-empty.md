@@ -12,5 +12,5 @@ deltas and fences must decode too. `holdfast formats` lists the metadata's forma
 
 **Test.** `metadata_that_cannot_be_decoded_keeps_its_drive_closed` catches the planted bug `foreign-metadata-read-as-empty`.
 
-**Not done.** No test keeps golden bytes of each format, so a changed layout that still decodes goes unnoticed unless its author raises the
+**What was left.** A changed layout that still decoded went unnoticed. [Golden bytes](bug-format-changes-under-its-version.md) now catch that, for each
 format.

@@ -16,7 +16,7 @@ change of the record.
 and that went on from the two images, since they had activated a later epoch. So the mark now names the write that was lost. Status says when a member has
 it, and that member wins the open vote.
 
-**What remains.** The gateway must show its receipt before the group has taken writes in four more epochs. It does so whenever a stream opens,
+**What was left.** The gateway had to show its receipt before the group has taken writes in four more epochs. It does so whenever a stream opens,
 idle or not, so only a gateway that is cut off from the group for all that time is too late. That has [since been fixed](bug-old-receipt-proves-nothing.md).
 An intact copy that returns before the gateway does has [its own fix](bug-intact-copy-is-overwritten-by-two-images.md).
 

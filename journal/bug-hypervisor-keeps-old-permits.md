@@ -31,9 +31,9 @@ their later snapshots have blocks. It now has only a clone's rights there.
 groups, and changes its record at least once more. After a forced detach, a guest whose gateway reaches no manager gets `EIO` at once, and not
 at the next attach. A clone whose gateway reaches no manager, just when another cloned snapshot of its parent is deleted, waits for one.
 
-**What is left.** The command does not wait for the groups, so a permit outlasts it by a moment. A former clone's host can read the same
-unchanged snapshot until that is deleted. A host that is flattening a clone writes beneath that clone's snapshots, and servers cannot check what.
-A visitor stays one until it leaves or is dismissed. Those three were fixed later: [the parent](bug-former-clones-host-reads-on.md),
+**What is left.** The command does not wait for the groups, so a permit outlasts it by a moment. A former clone's host could also read the same
+unchanged snapshot until that was deleted. A host that was flattening a clone wrote beneath that clone's snapshots, and servers could not check what.
+A visitor stayed one until it left or was dismissed. Those three were fixed later: [the parent](bug-former-clones-host-reads-on.md),
 [the flattening](bug-flattening-host-changes-snapshots.md) and [the visitor](bug-visitor-stays-until-dismissed.md).
 
 **Tests.** `old_permits::` in `testing/fuzz`, and `map_rebuild::a_detach_that_only_a_fence_remembers_is_kept`. The planted bugs are

@@ -23,6 +23,6 @@ and `snapshot rollback` took the revision only after they had looked at the volu
 **Tests.** All of `late_calls::` and `visits::a_late_forced_attach_does_not_undo_a_handover` in the manager, and `api::a_commands_request_that_arrives_again_later_undoes_nothing` on real
 processes. The planted bugs are `late-call-obeyed`, `restart-forgets-what-overtook-a-call`, `late-attach-undoes-a-handover` and `command-names-no-revision`.
 
-**What is left.** `map confirm` and `map rebuild` name no revision, since there is no current map to have one. Such a request would have to stay on its way to one running manager until etcd had been lost again.
+**What was left.** `map confirm` and `map rebuild` named no revision, since there is no current map to have one. They [now say what they are about](bug-map-confirm-is-forgotten.md).
 
 **The script** was kept in 3 runs of 3. Its later stalls still fall within the conversation, and its last ones beyond it.

@@ -22,7 +22,7 @@ ask for that drive. The formats of the wire and of the drives' metadata rose.
 `announcements::new_groups_make_no_write_quorum_until_the_former_one_knows_of_them`. The planted bugs are `rebuild-overlooks-growth`, `new-groups-vote-at-once` and
 `new-group-serves-unnoted`. The review found nothing here.
 
-**What is left,** from reading. While several batches of groups are new at once, only the first and last counts are checked, and a map from between them weighs drives
-in a third way. One electorate, by identity, would replace all of this.
+**What was left,** from reading. While several batches of groups were new at once, only the first and last counts were checked, and a map from between them weighed drives
+in a third way. [One electorate, by identity](bug-two-of-six-servers-stop-all-writes.md), has since replaced all weighing by copies.
 
 **The script** was kept in 3 runs of 3.

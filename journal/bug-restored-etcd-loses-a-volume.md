@@ -35,11 +35,10 @@ reached the rule that it tests. The fuzzers' cluster now waits for its gateway's
 
 **The review** lost etcd and the managers at many moments, and read the timers for a lost wake-up. It found nothing here.
 
-**What is left.** The first two have tests, named `known_bug_...` in `old_maps.rs`.
-- Two write quorums need not meet. So the two sides of a live fork can still both change one volume, if each reaches its own.
-- What is noted is the intent, and not its end. In a copy of etcd from between the two, a forced detach can cancel a change that was reported as done.
-- Drives still count by their copies, and moves change that unnoted. This is from reading. One electorate, by identity, would end it.
-- A confirmation counts reports whenever they were written. In 1 of 2,339 fresh `lostmap` seeds, old reports that were replayed to a restarted manager confirmed an old map. A real
-  connection does not outlive its manager, so only the simulator can do that.
+**What was left** has all been fixed since.
+- Two write quorums need not meet, so [both sides of a live fork could change one volume](bug-both-sides-of-a-live-fork-change-one-volume.md). An entry now waits for a read quorum.
+- What was noted was the intent, and not its end. In a copy of etcd from between the two, [a forced detach could cancel a change](bug-a-forced-detach-cancels-a-finished-change.md) that was reported as done.
+- Drives [counted by their copies](bug-two-of-six-servers-stop-all-writes.md), and moves changed that unnoted.
+- A confirmation [counted reports whenever they were written](bug-map-confirm-is-forgotten.md). The simulator showed that in 1 of 2,339 fresh `lostmap` seeds.
 
 **The scripts** were each kept in 3 runs of 3.

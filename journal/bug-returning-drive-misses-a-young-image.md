@@ -20,4 +20,4 @@ fail if any copy was left alone after `trust-survivor`. It now fails unless that
 and status names it until `accept-loss --discard-newer`. Under load that will be common. Status no longer says that those writes were saved.
 
 **The outside check's** story `trusted-young-image` passed in 1 run of 1. Its story `trust-survivor` met the false alarms at once, and one group then stayed on two copies for a minute beside a
-free drive. That is open, and has no test. By reading, the placer may offer the very drive that is left alone, and `add_member` then gives up instead of taking the next.
+free drive. The placer could offer the very drive that was left alone, which has [since been fixed](bug-trust-survivor-passes-over-a-group.md).

@@ -20,4 +20,4 @@ manager's old credential is revoked after a rotation. The permit key still canno
   the user or to root (`one_that_another_user_has_planted_is_not_found`). So root names another user's local cluster with `--cluster`.
 - Drives that are files were made readable by everyone. They now have mode 0600.
 - A thief of the authority's key can make `credential revoke --superseded` refuse, by keeping a connection open. The refusal now lists the serial
-  numbers, by which they can be revoked regardless. No test covers that wording.
+  numbers, by which they can be revoked regardless. That has since had [a full fix](bug-thief-delays-revocation.md).

@@ -47,7 +47,7 @@ The first version had three bugs of its own. Each now has a test in `whole_write
 
 One burst of large writes also kept its shared memory for as long as the volume stayed busy.
 
-## What is left
+## What was left
 
 A pin did not outlive its process, and a host without shared memory staged nothing. Both were [mended later](bug-restart-forgets-a-write-that-waits-for-space.md).
 

@@ -13,7 +13,7 @@ not warnings, because the map does not say how old they are, and nearly all last
 Two servers with one name displace each other's connections, so a manager hears two sets of drives in turn from one shard. It names the server once a set has come back
 within ten seconds (`twins.rs`). From then on it does not take the other machine's drive in the same slot for a replacement.
 
-**What is left.** Before the first set had come back, that second drive passed for a replacement, which was [fixed later](bug-twin-server-passes-for-a-replacement.md).
+**What was left.** Before the first set had come back, that second drive passed for a replacement, which was [fixed later](bug-twin-server-passes-for-a-replacement.md).
 [More waits](bug-some-waits-go-unnamed.md) were named later.
 
 **Tests.** `snapshots::status_names_a_snapshot_that_stays_pending`, `status::a_guest_that_gets_no_answers_is_named_although_every_group_serves` and

@@ -26,6 +26,6 @@ The tests' model of a server now goes on reporting such a copy once the group no
 
 **The cost** of both: none that we can measure.
 
-**What is left.** In the fifth round of the independent check's story `trust-survivor` (seed 12110), a group stayed on two racks while `status` said that its copy is rebuilt.
+**What was left.** In the fifth round of the independent check's story `trust-survivor` (seed 12110), a group stayed on two racks while `status` said that its copy is rebuilt.
 Both drives of the third rack held copies that were left alone. The logs were not kept, so we only infer that both had one of this group, from different rounds. Then no drive can
 take the copy, and `status` says the same because it never asks whether one can. That advice has [since been mended](bug-rebuild-is-promised-beside-copies-left-alone.md).

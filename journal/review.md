@@ -38,12 +38,12 @@ not serve, and kept running its copies' roles. It now fails, with a message that
   begins with a mark, just beyond the blocks that a blank drive must have zero. Trusting "only one odd block" was rejected, since
   that is what a RAID member or a partition table looks like. [The format](../docs/design/on-disk-format.md) has the order.
 
-## Limits that remain
+## Limits that remained
 
 - A drive that is counted at once, to give a lone survivor its second copy, may use up its last notes while it catches up. Its
   group then waits until the other copy returns or the drive has room. Read, not reproduced.
-- Two paths to one device, on *different* threads or servers, both write to it until the later displaces the earlier.
-- When a gateway shows that a group lacks saved writes, only that lane is refused. Other gateways' volumes are served.
+- Two paths to one device, on *different* threads or servers, both write to it until the later displaces the earlier. This has since been fixed for [threads](bug-two-paths-to-one-drive.md) and for [servers](bug-two-servers-share-a-device.md).
+- When a gateway shows that a group lacks saved writes, only that lane is refused. Other gateways' volumes are served. This has [since been fixed](bug-group-forgets-that-it-is-behind.md).
 
 ## Suspicions that were unfounded
 

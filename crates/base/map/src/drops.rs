@@ -2,7 +2,7 @@
 //!
 //! Any two of the drives that writes wait for can serve a group. If only one of them is dropped, every
 //! such pair still has a drive that knows of the change. If two are dropped, they could come back with
-//! an old map and serve old data, and neither would know better. docs/old-maps.md has the whole argument.
+//! an old map and serve old data, and neither would know better. docs/design/old-maps.md has the argument.
 //! Under a fork, a drive that needs a newcomer in order to go on could have a rival that does the same.
 //!
 //! Invariant: between one config that served and the next, either writes have stopped waiting for at

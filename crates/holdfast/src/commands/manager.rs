@@ -23,8 +23,8 @@ pub struct Args {
     /// The same, for a group that takes no writes until it has another copy. [default: 10s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     urgent_grace: Option<Duration>,
-    /// How long a drive or server that has limped must keep up before it is counted again. It
-    /// doubles with each relapse. [default: 20s]
+    /// How long a drive or server that has limped must keep up before it is counted again.
+    /// [default: 20s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     probation: Option<Duration>,
     /// How long the drives must have been uneven before copies are moved. [default: 10s]

@@ -58,7 +58,7 @@ enum Action {
     /// volume, also give back space that deleted snapshots left. Its guest carries on meanwhile.
     Flatten {
         name: String,
-        /// Call it off. The clone keeps its parents, and the room that the copying has taken so far.
+        /// Call it off. The clone keeps its parents, and gives back the room that the copying has taken.
         #[arg(long)]
         cancel: bool,
     },

@@ -562,3 +562,31 @@ The check now looks for whole phrases, which is stricter. With that, `short`, se
 - Each story ran once on the last commit, and the random runs had about four rounds each.
 - Of the README's known issues, only those two have stories.
 - No real drive lost power, and no real QEMU took part.
+
+## The ninth check
+
+A ninth person, who wrote none of the fixes, checked against the same list. They read the documents, the check itself, and the code around three planted bugs. Every node was its own process.
+
+### Stories about cut-off writes that reach their state
+
+The medley draws its steps, and many of them rightly make the block beneath a cut-off write needless: a snapshot, a rewrite, a drain, a short return of the dark copy. It now has a volume that
+nothing else touches, and caught `write-replaces-what-lies-beneath` in 3 runs of 6. So three new stories draw next to nothing. Each looks on the drives for its state: that the cut-off writes are on one drive alone,
+that the superblock's generation has risen, that the next witness still lacks the blocks.
+
+| Story | Planted bug | Caught |
+|---|---|--:|
+| `cut-off-write-and-a-checkpoint` | `write-replaces-what-lies-beneath` | 4 of 4 |
+| | `checkpoint-forgets-tails` | 4 of 4 |
+| `cut-off-write-on-a-witness` | `witness-keeps-nothing-beneath` | 3 of 3 |
+| | `earlier-witness-hides-a-saved-block` | 3 of 3 |
+| `cut-off-write-in-a-catch-up` | `joiner-is-sent-unsaved-writes` | 4 of 4 |
+| | `stale-block-is-kept-beneath` | **0 of 3** |
+
+The last is still missed, and we found no way to show it from outside. It needs an unsaved write on a copy that is catching up, and another rule [sends such a copy only saved ones](../docs/design/protocol.md#sync-catch-up-and-repair).
+Its unit test covers it.
+
+### `failed-drives-return` asked too much
+
+It ran `map rebuild` as the dark servers were starting, and failed if the map was called current and later refused. But until a drive has reported, nobody can know of a change that only it has heard of (Q14).
+So the check was wrong. The story now asks three times. While those servers are dark, which it never tried before, and as they start, the map may be called current only if no write was saved without the failed drives.
+Once every manager has heard every drive, the old rule applies. It catches `failed-drives-are-not-waited-for` (1 run of 1).

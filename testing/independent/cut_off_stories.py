@@ -1,17 +1,21 @@
 """Stories in which a copy goes dark with writes that are never sent again, while everything else goes on.
 
-Each draws what happens before, during and after that, so give them many seeds. Their tenant's blocks are cold.
+Those with a `ColdTenant` draw what happens before, during and after that, so give them many seeds. Those with a `ColdGroup` always take the same steps.
 """
 
 import itertools
+import os
 import time
 
 from cluster import GONE, PATIENCE, wait_until
+from copy_stories import read_from_old_copy_and_witnesses
 from faults import (
     any_server,
     comes_true,
     destroy,
     destroy_two_racks,
+    fill,
+    find_blocks,
     frozen,
     holders,
     lose_and_rebuild_map,
@@ -21,13 +25,14 @@ from faults import (
     says,
     set_faults,
     shuffled,
+    slowed,
     start_all_but,
     story_alone,
 )
-from record import BLOCK, SECTOR
+from record import BLOCK, SECTOR, contents
 from space_stories import fullest, overfill
 from tenant import Tenant
-from workload import MIB, Shape, cover, request
+from workload import MIB, Shape, cover, request, spread
 
 
 class ColdTenant(Tenant):
@@ -72,10 +77,10 @@ class ColdTenant(Tenant):
             self.read_snapshot(name)
 
 
-def cut_off(w, tenant, reached, dark):
+def cut_off(w, tenant, reached, dark, bystanders=()):
     """Writes reach only some servers. Returns when all but `dark` serve again.
 
-    A snapshot may have been half taken, or half merged.
+    A snapshot may have been half taken, or half merged. `bystanders` are more writes, to the volume of that name.
     """
     cluster, others = w.cluster, [server for server in w.cluster.named("server") if server not in reached]
     guests, commands = list(tenant.guests.values()), []
@@ -94,9 +99,12 @@ def cut_off(w, tenant, reached, dark):
         time.sleep(0.1)
         for guest in guests * w.random.randint(1, 2):
             w.spawn(guest.machine.submit, tenant.changes(1))
+        if bystanders:
+            w.send("bystander", bystanders)
         time.sleep(0.9)
         w.cut_site() if w.chance() else w.cut("gateway1", *cluster.named("server"))
         set_faults(w, others)
+        w.reached["cut-off writes seen on one drive alone"] += sum(list(holders(w, it)) == [dark] for it in bystanders)
     start_all_but(w, dark)
     w.expect_service(f"without {dark}")
     for command in commands:
@@ -110,7 +118,9 @@ def medley(w, may_fill=False):
     w.stop_guest("steady")
     cluster.must("volume", "delete", "steady")
     cluster.must("balancer", "pause")
-    dark, *dead = shuffled(w, list(holders(w, tenant.writes[0][0])))
+    # The tenant's snapshots and rewrites often leave nothing that is needed beneath its cut-off writes. This volume has neither.
+    first, *_ = fill(w, w.new_guest("bystander", Shape(8 * MIB), queues=0))
+    dark, *dead = shuffled(w, list(holders(w, first)))
     require(len(dead) == 2, "the first block is not on three servers")
 
     def drain():
@@ -150,7 +160,7 @@ def medley(w, may_fill=False):
     if is_full := may_fill and w.chance():
         overfill(w)
         tenant.complete(tenant.guests["t"], [request("trim", 16 * MIB, w.random.choice([BLOCK, MIB]))], [request("flush")])
-    cut_off(w, tenant, [dark], dark)
+    cut_off(w, tenant, [dark], dark, spread("write", 8 * MIB))
     if is_full:
         make_room()
     faults = [drain, cut_servers, kill_gateway, return_briefly, *[fill_drives] * 3 * may_fill]
@@ -227,3 +237,131 @@ def standbys_hang_before_a_cut(w):
         cut_off(w, tenant, [server for server in cluster.named("server") if server not in hanging], dead)
         cluster.start()
         cluster.wait_healthy()
+
+
+class ColdGroup:
+    """One group of a cold volume, which nothing else writes. Each step looks on the drives for the state that it is to reach."""
+
+    OPTIONS = dict(light_load=True, racks=5, servers=1, set=["manager.urgent-grace=10m"], ends_stalled=True)
+
+    def __init__(self, w, size=96 * MIB):
+        self.w, self.servers, cluster = w, w.cluster.named("server"), w.cluster
+        cluster.must("balancer", "pause")
+        w.stop_guest("steady")
+        self.guest = w.new_guest("cold", Shape(size), queues=0)
+        self.objects = range(0, size, len(cluster.json("volume", "show", "cold")["groups"]) * MIB)
+        self.copies = shuffled(w, self.save(self.objects))
+        require(len(self.copies) == 3, f"the group is on {self.copies}")
+
+    def save(self, offsets, length=MIB):
+        """Returns the servers that have taken the first of these writes."""
+        wait_until(self.guest.is_up, "the guest to boot")
+        self.saved = [request("write", offset, length, fua=True) for offset in offsets]
+        self.w.complete("cold", self.saved)
+        return list(holders(self.w, self.saved[0]))
+
+    def witness(self, counted, offsets, length=MIB):
+        found = [server for server in self.save(offsets, length) if server not in counted]
+        require(len(found) == 1, f"the group's witnesses are {found}")
+        return found[0]
+
+    def cut_off(self, server, offsets):
+        """Writes can reach only that server's drive, and then all power goes. Returns how many of the first eight did."""
+        w, writes = self.w, [request("write", offset, BLOCK) for offset in offsets]
+        others = [other for other in self.servers if other != server]
+        with frozen(w, *w.cluster.named("manager")), slowed(w, others, 60_000_000):  # So that no group drops a copy first.
+            time.sleep(0.1)
+            w.send("cold", writes)
+            time.sleep(0.9)
+            w.cut("gateway1", *others)
+            time.sleep(0.5)  # For it to make them durable.
+            w.cut(server)
+        alone = sum(list(holders(w, write)) == [server] for write in writes[:8])
+        w.reached["cut-off writes seen on one drive alone"] += alone
+        return alone
+
+    def generation(self, server):
+        (drive,) = self.w.cluster.drives(server)
+        with open(drive, "rb") as file:  # docs/design/on-disk-format.md has the superblock's fields.
+            return max(int.from_bytes(os.pread(file.fileno(), 8, slot * BLOCK + 140), "little") for slot in (0, 1))
+
+    def checkpoint_alone(self, server):
+        """A start that finds changes in the journal ends in a checkpoint. No other server can say what is settled."""
+        before = self.generation(server)
+        self.w.spawn(self.w.cluster.start, server)
+        require(comes_true(lambda: self.generation(server) > before + 1, 20), f"{server} took no checkpoint")
+        self.w.cut(server)
+
+    def go_on_without(self, *dark):
+        """The next guest reads the whole volume as it boots, so no cut-off write may appear after this."""
+        start_all_but(self.w, *dark)
+        wait_until(self.guest.is_up, f"the guest to boot without {dark}")
+
+    def lose(self, *counted):
+        destroy(self.w, *counted)
+        read_from_old_copy_and_witnesses(self.w, self.objects)
+
+
+@story_alone(**ColdGroup.OPTIONS)
+def cut_off_write_and_a_checkpoint(w):
+    """A copy takes a checkpoint with cut-off writes, and loses power again. The other two are later destroyed."""
+    group = ColdGroup(w)
+    dark, *counted = group.copies
+    require(group.cut_off(dark, group.objects), f"no cut-off write is on {dark} alone")
+    group.checkpoint_alone(dark)
+    group.go_on_without(dark)
+    group.witness(counted, [BLOCK], BLOCK)
+    group.lose(*counted)
+
+
+@story_alone(**ColdGroup.OPTIONS)
+def cut_off_write_in_a_catch_up(w):
+    """Writes are cut off while an old copy catches up. It must not take them, since it could not take them back."""
+    cluster, group = w.cluster, ColdGroup(w, 384 * MIB)
+    late, *counted = group.copies
+    stale = group.objects[1::2]
+    w.cut(late)
+    group.witness(counted, stale)
+
+    def caught_up():
+        counters = next(drive["counters"] for drive in cluster.status()["drives"] if drive["server"] == late)
+        return counters["caught_up_blocks"] if counters else 0
+
+    set_faults(w, [server for server in group.servers if server != late], delay_micros=200_000)
+    w.spawn(cluster.start)
+    require(comes_true(lambda: caught_up() > 256, 60), f"{late} does not catch up")
+    require(caught_up() < len(stale) * 128, f"{late} caught up too soon")
+    group.cut_off(late, group.objects[::-1])
+    group.go_on_without(late)
+    group.witness(counted, [BLOCK], BLOCK)
+    group.lose(*counted)
+
+
+@story_alone(**ColdGroup.OPTIONS)
+def cut_off_write_on_a_witness(w):
+    """A witness goes dark with cut-off writes. Both counted copies die before the next witness has the blocks beneath."""
+    group = ColdGroup(w, 384 * MIB)
+    out, *counted = group.copies
+    w.cut(out)
+    first = group.witness(counted, group.objects)
+    beneath, (second,) = group.saved, [server for server in group.servers if server not in (*group.copies, first)]
+    time.sleep(3)  # Once they are settled, the next witness's first delta leaves them out.
+    require(group.cut_off(first, group.objects), f"no cut-off write is on {first} alone")
+    if w.chance():
+        group.checkpoint_alone(first)
+
+    def copied():
+        wanted = {contents(write.id, write.offset, BLOCK) for write in beneath}
+        return len(list(find_blocks(*w.cluster.drives(second), wanted.__contains__)))
+
+    w.spawn(w.cluster.start, second, "gateway1")  # First, so that no group has to serve without a witness.
+    time.sleep(3)
+    with slowed(w, [second], 100_000):
+        w.spawn(start_all_but, w, out, first)
+        require(comes_true(lambda: copied() > 1, 60), f"{second} does not take over")
+        time.sleep(2)  # The next guest's claim is the write that this witness alone will have.
+        destroy(w, *counted)
+    missing = len(beneath) - copied()
+    w.reached["blocks that only lay beneath a witness's cut-off writes"] += missing
+    read_from_old_copy_and_witnesses(w, group.objects)
+    require(missing, f"{second} had fetched everything")

@@ -170,6 +170,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A founding that failed made every rebuild doubtful](bug-founding-leaves-a-hole.md)
 - [A drive that appeared after its server had started was never opened](bug-late-drive-is-never-opened.md)
 - [A full drive kept nothing beneath its unsaved writes](bug-full-drive-keeps-nothing.md)
+- [A drive without free rows kept nothing beneath its unsaved writes](bug-drive-without-free-rows.md)
 - [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)

@@ -34,14 +34,20 @@ the bug, and has given way to the test of the first row above. The other rows' t
 **A bug that this fix caused.** A successor took the whole of a delta for unsettled, because a standby's `settled` does not rise. On a drive without room for all those blocks twice it then waited for ever.
 A review found that. It is now told how much of the delta is saved (`successor-holds-the-delta-twice`).
 
-**What is left.** A checkpoint saves tails in free rows of metadata, and still settles one for which there are too few (`known_bug_a_drive_without_free_rows…`). About a thousand rows are always free, and a large drive
-has 262,144, of which each volume in each of its groups takes one. Refusing writes instead would need rows set aside for every group's whole window.
+A drive [without free rows](bug-drive-without-free-rows.md) kept nothing either.
 
-## The last second's writes
+## The last writes are held twice
 
-**Open.** A drive saves what is settled only once a second. So after a restart, a successor or a recruit takes up to a second of saved writes for unsettled, and keeps the blocks beneath them until its group serves.
-If those exceed the room that it has, reserve included, the group waits until a volume is deleted. Nothing is lost. Before this fix such a drive gave the older blocks up instead.
-The test is `known_bug_a_full_successor_or_recruit…`, in `sync/room_tests.rs`. No fix was tried.
+**Narrowed, and still open.** After a restart, a successor or a recruit takes the group's last saved writes for unsettled, and keeps the blocks beneath them until its group serves.
+If those exceed the room that it has, reserve included, the group waits until a volume is deleted. Nothing is lost. Before the fix above, such a drive gave the older blocks up instead.
 
-Making such blocks final when room runs out would bring back the lost block. The better fix is for the source to know exactly what is settled. Each unsettled record of its journal already says so, and
-the store could keep that beside the group's head. What is left to hold twice is then one window of writes. That changes the drive's format.
+**The cause.** A drive saved what is settled only once a second, so that could be hundreds of mebibytes.
+
+**The fix.** It now also saves it after every 1,024 blocks. `what_is_settled_is_saved_every_thousand_blocks…` catches `settled-is-saved-only-by-the-clock`.
+That also keeps a sync's tail below the 4,096 changes at which a store settles unasked.
+
+**The cost.** One or two more records of metadata for every 4 MiB, which ride with a write and need no barrier. It was not timed.
+
+**What is left.** Those 4 MiB, and the 5 MiB that credits allow a group to have in flight. The latter may really be unsaved, so making them final when room runs out would bring back the lost block.
+Syncs may use about three quarters of a drive's reserve, which is enough for one such group in each 2 GiB of the drive, and for about twenty at most. So it takes a tiny drive, a reserve that is already used up,
+or more groups than that at their worst at once. The test is `known_bug_a_full_successor_or_recruit…`, in `sync/room_tests.rs`, on a tiny drive.

@@ -14,9 +14,9 @@ It found nothing, in the suite's seeds or in 1,500 others.
 - `drive check` settles tails, but writes only to memory, so it spares an old copy's undo log.
 - A merge's prune is final, and settles the move that it relies on in the same record.
 - The memory of all tails is bounded too, by the rows that a checkpoint can save and by its share of the journal.
-- A replay can take a block further back than the running store did, if that had settled unasked. That now needs a store without free rows, and never goes further than the caller asked.
+- A replay can take a block further back than the running store did, if that had settled unasked. That now needs a tail of 4,096 changes, and never goes further than the caller asked.
 
-**What broke.** A [full drive kept nothing](bug-full-drive-keeps-nothing.md), which was known. It is fixed, except for a drive without free rows.
+**What broke.** A [full drive kept nothing](bug-full-drive-keeps-nothing.md), which was known. It is fixed, also for [a drive without free rows](bug-drive-without-free-rows.md).
 
 ## Full drives, the journal and ownership
 

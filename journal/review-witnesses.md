@@ -30,6 +30,6 @@ None of 1,300 seeds lost a block or gave a wrong answer. The plot `earlier-witne
 ## What was noticed and left
 
 - After a restart, a successor or a recruit takes up to a second of saved writes for unsettled, and needs room for those blocks twice. Beyond its reserve it waits until a volume is deleted.
-  That is now [a known issue](bug-full-drive-keeps-nothing.md#the-last-seconds-writes).
+  That is now [a known issue](bug-full-drive-keeps-nothing.md#the-last-writes-are-held-twice).
 - More than four epochs after a break, `shared_with` ignores where that break ended its epoch. A witness that is named again then vouches for less than it holds.
   That could lose a group, and [is fixed](bug-witness-misses-four-epochs.md).

@@ -38,6 +38,7 @@ impl Format {
             journal_start: 0,
             starts: 0,
             index: Default::default(),
+            spill: None,
             sessions: Vec::new(),
         };
         // Every slot, so that no superblock of an earlier store survives.

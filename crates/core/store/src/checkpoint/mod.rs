@@ -6,6 +6,7 @@
 mod fold;
 mod pages;
 mod pass;
+mod spill;
 
 use fold::Folder;
 pub use fold::UpkeepCursors;
@@ -81,21 +82,23 @@ impl Checkpoint {
         let index = &mut state.index;
         assert!(index.frozen.objects.is_empty(), "the last checkpoint left changes unfolded");
         let free_rows = state.superblock.layout.max_metadata.saturating_sub(index.metadata.count());
-        let tails = index.cut_tails(free_rows);
+        let [in_rows, spilled] = index.tails.cut(free_rows);
         index.frozen = std::mem::take(&mut index.active);
-        let mut superblock = state.superblock.clone();
+        let (spill, writes_in_flight) = spill::replace(state, &spilled);
+        let index = &mut state.index;
+        let mut superblock = Superblock { spill, ..state.superblock.clone() };
         superblock.generation += 1;
         superblock.starts = index.starts;
         superblock.trim_journal(cut.sequence);
         Self {
             phase: Phase::Settle,
             cut,
-            metadata: index.metadata.cut(&tails),
+            metadata: index.metadata.cut(&in_rows),
             volumes: index.volumes.cut(),
             empty_volumes: Vec::new(),
             superblock,
             folder,
-            writes_in_flight: 0,
+            writes_in_flight,
             work_done: 0,
         }
     }
@@ -133,7 +136,7 @@ impl Checkpoint {
         self.folder.receive(visit, arrival);
     }
 
-    /// For a page or a superblock.
+    /// For a page, a part of the spill or a superblock.
     pub fn finish_write(&mut self) {
         self.writes_in_flight -= 1;
     }

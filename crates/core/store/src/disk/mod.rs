@@ -10,6 +10,7 @@ pub mod node;
 pub mod record;
 pub mod rows;
 pub mod slot;
+pub mod spill;
 pub mod superblock;
 
 use holdfast_block::{Epoch, Version};

@@ -8,10 +8,10 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::layout::{Layout, MAX_ROOT_PAGES, SUPERBLOCK_SLOTS, Tuning};
-use super::node::{Totals, Tree};
+use super::node::{NodeRef, Totals, Tree};
 use crate::Identity;
 
-pub const FORMAT_VERSION: u32 = 9;
+pub const FORMAT_VERSION: u32 = 10;
 /// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.
 pub const MARK_ADDRESS: u64 = 256;
 pub const MAX_SESSIONS: usize = 64;
@@ -58,6 +58,8 @@ pub struct Superblock {
     pub journal_start: u64,
     pub starts: u64,
     pub index: Tree,
+    /// Its first block, if there is one.
+    pub spill: Option<NodeRef>,
     /// Oldest first.
     pub sessions: Vec<Session>,
 }
@@ -139,7 +141,8 @@ impl Superblock {
         }
         let mut block = [0; BLOCK_BYTES];
         fields.write_to_prefix(&mut block).expect("the fields fit a block");
-        postcard::to_slice(&self.index, &mut block[size_of::<Fields>()..]).expect("so does a root");
+        let roots = (self.index, self.spill);
+        postcard::to_slice(&roots, &mut block[size_of::<Fields>()..]).expect("so do the roots");
         let checksum = checksum_of(&block);
         block[CHECKSUM_AT].copy_from_slice(&checksum.to_le_bytes());
         block
@@ -175,6 +178,7 @@ impl Superblock {
         let sessions = fields.sessions.get(..fields.session_count.get() as usize)?.iter();
         let layout = Layout::new(fields.blocks.get(), tuning).ok()?;
         let root_pages = fields.root_pages[..layout.root_pages().len()].iter();
+        let (index, spill) = postcard::from_bytes(rest).ok()?;
         let superblock = Self {
             identity: Identity {
                 cluster: ClusterId(fields.cluster.get()),
@@ -186,7 +190,8 @@ impl Superblock {
             root_pages: root_pages.map(|page| page.get()).collect(),
             journal_start: fields.journal_start.get(),
             starts: fields.starts.get(),
-            index: postcard::from_bytes(rest).ok()?,
+            index,
+            spill,
             sessions: sessions.map(|[id, at]| Session { id: id.get(), first: at.get() }).collect(),
         };
         let Totals { nodes, leaf_bytes, buffered, objects } = superblock.index.totals;

@@ -1,7 +1,7 @@
 //! Each group's head and named values.
 //!
 //! Invariant: `groups` is the present, and `saved` is the cut of the newest checkpoint. A group
-//! with neither a head nor a value has no entry. Tails are saved in the rows that are free at the cut,
+//! with neither a head nor a value has no entry. Tails are saved only in rows that are free at the cut,
 //! so they take none from the caller.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -17,12 +17,12 @@ pub use overlay::Overlay;
 pub use tails::{Pending, Tails};
 pub use volumes::Volumes;
 
+use crate::Unsettled;
 use crate::disk::entry::{Entry, ObjectId, Prefix, growth_bytes};
 use crate::disk::node::Tree;
 use crate::disk::record::{Action, Record};
 use crate::disk::slot::{Marker, Slot};
 use crate::tree::{Lookup, entries};
-use crate::{MAX_METADATA_BYTES, Unsettled};
 
 pub struct Index {
     /// Its nodes are all on the drive, though not durable until the running checkpoint is.
@@ -62,23 +62,6 @@ impl Index {
     fn settle(&mut self, group: GroupId, through: Version) {
         self.object_changes += 1;
         self.tails.settle(group, through, &mut self.active);
-    }
-
-    /// The tails, as a checkpoint saves them. One that does not fit into `rows` is settled instead.
-    pub fn cut_tails(&mut self, mut rows: u64) -> Vec<(GroupId, Vec<u8>)> {
-        let mut saved = Vec::new();
-        for group in self.tails.groups() {
-            let bytes = self.tails.encode(group);
-            match rows.checked_sub(bytes.len().div_ceil(MAX_METADATA_BYTES) as u64) {
-                Some(left) => {
-                    rows = left;
-                    saved.push((group, bytes));
-                }
-                None => self.settle(group, Version::MAX),
-            }
-        }
-        self.tails.note_cut();
-        saved
     }
 
     pub fn settle_all(&mut self) {

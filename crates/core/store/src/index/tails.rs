@@ -2,7 +2,7 @@
 //!
 //! Invariant: a tail lies over the overlays and the tree, and replaces nothing in them until it is
 //! settled. So the blocks beneath it keep their data. Each of its own data blocks is held, and is named
-//! by the journal or by the rows that the last checkpoint has saved of the tail.
+//! by the journal or by what the last checkpoint has saved of the tail.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -10,7 +10,8 @@ use holdfast_block::{BlockSet, GroupId, ObjectKey, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::Overlay;
-use crate::disk::entry::{Entry, ObjectId, Prefix};
+use crate::MAX_METADATA_BYTES;
+use crate::disk::entry::{Entry, MAX_MARKER_BYTES, ObjectId, Prefix};
 use crate::disk::{self, entry};
 
 /// Of one group. It is several times what a caller has in flight, and every read looks through them.
@@ -48,6 +49,8 @@ pub struct Tails {
     last_joined: BTreeMap<GroupId, u64>,
     /// Those that a recovery may find in some tail, even if the change has since been taken back.
     prefixes: BTreeSet<Prefix>,
+    /// Both copies of the newest checkpoint's spill.
+    pub spill_blocks: Vec<u64>,
 }
 
 impl Pending {
@@ -75,6 +78,8 @@ impl Pending {
                 ..entry
             };
             self.entries.extend(left.runs().map(part));
+            let divisions = left.runs().count().saturating_sub(1);
+            self.growth_bytes += (divisions * (MAX_MARKER_BYTES + 1)) as u64;
         }
     }
 }
@@ -93,9 +98,21 @@ impl Tails {
         self.prefixes.contains(&prefix)
     }
 
-    /// A checkpoint saves the tails as they are now.
-    pub fn note_cut(&mut self) {
+    /// The tails as a checkpoint saves them: those that fit into `rows`, and those that it must spill.
+    pub fn cut(&mut self, mut rows: u64) -> [Vec<(GroupId, Vec<u8>)>; 2] {
         self.prefixes = self.all().map(|change| change.object.prefix).collect();
+        let tails = self.groups.keys().map(|&group| (group, self.encode(group)));
+        let (in_rows, spilled) = tails.partition(|(_, bytes)| {
+            let left = rows.checked_sub(bytes.len().div_ceil(MAX_METADATA_BYTES) as u64);
+            rows = left.unwrap_or(rows);
+            left.is_some()
+        });
+        [in_rows, spilled]
+    }
+
+    /// Whether the spill holds nothing that is still wanted.
+    pub fn has_outlived_its_spill(&self) -> bool {
+        self.groups.is_empty() && !self.spill_blocks.is_empty()
     }
 
     fn all(&self) -> impl Iterator<Item = &Pending> {
@@ -174,7 +191,7 @@ impl Tails {
         });
     }
 
-    pub fn encode(&self, group: GroupId) -> Vec<u8> {
+    fn encode(&self, group: GroupId) -> Vec<u8> {
         let mut bytes = Vec::new();
         for &Pending { volume, version, complete_through, ref entries, growth_bytes, .. } in
             self.of(group)

@@ -1,4 +1,4 @@
-//! Turns a drive into a [`Store`]: barrier, superblock, pages, journal, and then a new session.
+//! Turns a drive into a [`Store`]: barrier, superblock, pages, tails, journal, and then a new session.
 //!
 //! Invariant: nothing is written until the outcome is known to be good, and what is then written
 //! changes no outcome until it is durable, so recovery can be cut at any point and run again.
@@ -7,6 +7,7 @@ mod control;
 mod pages;
 mod replay;
 mod superblocks;
+mod tails;
 
 use std::collections::VecDeque;
 
@@ -17,6 +18,7 @@ use holdfast_drive::{Completion, Request, SyncMethod};
 use pages::{Loaded, PageLoader};
 use replay::Replay;
 use superblocks::{Newest, Search};
+use tails::TailLoader;
 
 use crate::checkpoint::{UpkeepCursors, rewrite_page};
 use crate::compaction::Compactor;
@@ -45,6 +47,7 @@ enum Stage {
     Flush,
     Superblocks(Search),
     Pages(Box<PageLoader>),
+    Tails(Box<TailLoader>),
     Journal(Box<Replay>),
     /// Writes alternate with barriers: repairs, then each copy of the superblock.
     Commit {
@@ -180,6 +183,16 @@ impl Recovery {
                 Need::Blocks(wants) => {
                     self.read(wants);
                     Stage::Pages(loader)
+                }
+                Need::Nothing(()) => {
+                    let (superblock, loaded) = loader.finish()?;
+                    Stage::Tails(Box::new(TailLoader::new(superblock, loaded)))
+                }
+            },
+            Stage::Tails(mut loader) => match loader.advance(fetched)? {
+                Need::Blocks(wants) => {
+                    self.read(wants);
+                    Stage::Tails(loader)
                 }
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;

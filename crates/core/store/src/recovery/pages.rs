@@ -102,8 +102,8 @@ impl PageLoader {
         if self.metadata.len() > layout.max_metadata || !self.metadata.is_well_formed() {
             return Err(malformed(METADATA));
         }
-        let mut space = Allocator::new(layout, self.bitmap, self.changes);
-        let mut index = Index {
+        let space = Allocator::new(layout, self.bitmap, self.changes);
+        let index = Index {
             tree: self.superblock.index,
             frozen: Overlay::default(),
             active: Overlay::default(),
@@ -113,7 +113,6 @@ impl PageLoader {
             starts: self.superblock.starts,
             object_changes: 0,
         };
-        load_tails(&mut index, &mut space).ok_or_else(|| malformed(METADATA))?;
         let loaded = Loaded {
             index,
             space,
@@ -168,20 +167,4 @@ impl PageLoader {
             format!("page {page}, of {}", kind.map_or("the pages' checksums", |(_, name)| name));
         Failure::Metadata { what }.into()
     }
-}
-
-/// The saved bitmap does not have their data, so that is held again, as it is for the journal's records.
-fn load_tails(index: &mut Index, space: &mut Allocator) -> Option<()> {
-    for (group, bytes) in index.metadata.saved_tails() {
-        for change in Tails::decode(&bytes)? {
-            let mut addresses = change.entries.iter().filter_map(|entry| entry.slot.address());
-            let is_sound = index.id(group, change.key()) == Some(change.object)
-                && addresses.all(|address| space.allocate_at(address));
-            if !is_sound {
-                return None;
-            }
-            index.tails.push(group, change);
-        }
-    }
-    Some(())
 }

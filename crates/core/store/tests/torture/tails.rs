@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, Extent, ObjectKey, Version, VolumeId};
+use holdfast_block::{Block, Extent, GroupId, ObjectKey, Version, VolumeId};
 use holdfast_store::{Change, Entry, Tuning, Unsettled};
 use rand::{Rng, SeedableRng};
 
@@ -178,16 +178,92 @@ fn a_full_drive_keeps_what_lies_beneath_an_unsettled_write() {
     assert!(rig.store().take_back(GROUP, object(1), 0, version(1)), "the block beneath is gone");
 }
 
-/// A checkpoint saves tails in the rows of metadata that are free.
-#[test]
-#[should_panic(expected = "the block beneath is gone")]
-fn known_bug_a_drive_without_free_rows_keeps_nothing_beneath_a_long_tail() {
-    let mut rig = Rig::small(1);
-    rig.commit(write(object(0), 0, 128, 1));
-    for name in 0..rig.store().metadata_free() {
+fn use_up_rows(rig: &mut Rig) {
+    while let name @ 1.. = rig.store().metadata_free() {
         rig.commit(change(Change::Metadata { name, value: Some(Default::default()) }, 1));
     }
-    rig.store().submit_unsettled(entry(write(object(0), 0, 128, 2)), settling(1)).unwrap();
+}
+
+/// The tail takes two blocks of the spill.
+fn with_a_spill() -> Rig {
+    let mut rig = Rig::formatted(1, 2 * SMALL, Tuning::for_drive(2 * SMALL));
+    rig.commit(write(object(0), 0, 255, 1));
+    use_up_rows(&mut rig);
+    rig.store().submit_unsettled(entry(write(object(0), 0, 255, 2)), settling(1)).unwrap();
     rig.settle();
+    rig
+}
+
+#[test]
+fn a_drive_without_free_rows_keeps_what_lies_beneath_a_long_tail() {
+    let mut rig = with_a_spill();
     assert!(rig.store().take_back(GROUP, object(0), 0, version(1)), "the block beneath is gone");
+    rig.power_cut();
+    rig.open(false).unwrap();
+    rig.store().take_back_all(GROUP, version(1));
+    let found = rig.survey();
+    assert!((0..255).all(|index| found.cell((GROUP, object(0)), index).version == version(1)));
+    assert_eq!(found.data_blocks(), 255);
+    rig.history = Default::default();
+    rig.history.current = found;
+    rig.audit();
+}
+
+#[test]
+fn no_one_damaged_block_costs_a_drive_its_spill() {
+    let source = with_a_spill();
+    for block in source.drive.image().written() {
+        let mut rig = source.twin(source.drive.image().clone(), block);
+        rig.drive.rot(block);
+        rig.open(false).unwrap();
+        assert_eq!(rig.store().unsettled(GROUP).count(), 255, "without block {block}");
+    }
+}
+
+/// A trim has no data, so it is the change that brings the least room with it.
+#[test]
+fn a_drive_that_is_full_of_unsettled_trims_has_room_for_their_spill() {
+    let mut rig = Rig::formatted(1, 16 * SMALL, Tuning::for_drive(16 * SMALL));
+    use_up_rows(&mut rig);
+    let mut trims = 0;
+    for group in (1..).map(GroupId) {
+        let mut trim = |index| {
+            let (extent, version) =
+                (Extent { object: object(index), first: 0, count: 9 }, Version::MAX);
+            let entry = Entry { group, change: Change::Zero { extent, version }, head: None };
+            let terms = Unsettled { complete_through: Some(version), ..settling(0) };
+            rig.store().submit_unsettled(entry, terms).is_ok()
+        };
+        let accepted = (0..4000).take_while(|index| trim(u32::MAX - 1 - index)).count();
+        trims += accepted;
+        rig.store().request_checkpoint();
+        rig.settle();
+        if accepted == 0 {
+            break;
+        }
+    }
+    rig.power_cut();
+    rig.open(false).unwrap();
+    rig.history = Default::default();
+    let groups = rig.store().groups();
+    assert_eq!(groups.iter().map(|&it| rig.store().unsettled(it).count()).sum::<usize>(), trims);
+    for group in groups {
+        rig.store().settle(group, Version::MAX);
+    }
+    rig.audit();
+}
+
+/// Nothing else then calls for the checkpoint that frees the spill.
+#[test]
+fn a_spill_is_freed_once_its_changes_have_been_taken_back() {
+    let mut rig = Rig::small(1);
+    use_up_rows(&mut rig);
+    for index in 0..200 {
+        let extent = Extent { object: object(index), first: 0, count: 1 };
+        let trim = change(Change::Zero { extent, version: version(2) }, 2);
+        rig.store().submit_unsettled(entry(trim), settling(1)).unwrap();
+    }
+    rig.settle();
+    assert_eq!(rig.store().take_back_all(GROUP, version(1)).len(), 200);
+    rig.audit();
 }

@@ -16,9 +16,6 @@ use crate::model::{Cell, State, Step};
 use crate::rig::Rig;
 use crate::workload::{Random, payload, pick, version};
 
-/// So that the tails always fit into the rows of the smallest store.
-const LONGEST_TAIL: usize = 24;
-
 #[derive(Clone)]
 enum Act {
     Submit(Entry, Option<Unsettled>),
@@ -182,10 +179,23 @@ impl Run {
 
 #[test]
 fn tails_and_all_that_lies_beneath_them_survive_any_cut() {
+    torture(24, false);
+}
+
+#[test]
+fn so_do_tails_that_are_too_long_for_the_free_rows() {
+    torture(200, true);
+}
+
+fn torture(longest_tail: usize, fills_rows: bool) {
     let tally = campaign(60, |seed, tally| {
         let (rig, random) = (Rig::varied_or_large(seed), Random::seed_from_u64(seed));
         let (model, floor, acts) = Default::default();
         let mut run = Run { rig, random, model, floor, acts };
+        for name in (0..run.rig.store().metadata_free()).filter(|_| fills_rows) {
+            let change = Change::Metadata { name, value: Some(Default::default()) };
+            run.perform(Act::Submit(Entry { group: GroupId(9), change, head: None }, None), tally);
+        }
         let (objects, longest) =
             (pick(&mut run.random, &[1, 3, 20]), pick(&mut run.random, &[1, 8, 24]));
         let first_block = pick(&mut run.random, &[0, 224]);
@@ -218,7 +228,7 @@ fn tails_and_all_that_lies_beneath_them_survive_any_cut() {
             let complete_through = random.random_ratio(1, 8).then_some(older);
             let settled = if random.random_ratio(1, 4) { older } else { Version::ZERO };
             let acts = match random.random_range(0..100) {
-                0..60 if tail.len() < LONGEST_TAIL => {
+                0..60 if tail.len() < longest_tail => {
                     let terms = Unsettled { settled, complete_through };
                     vec![Act::Submit(Entry { group, change, head }, Some(terms))]
                 }

@@ -13,6 +13,8 @@ use crate::copy::metadata::{self, HardState, Intact};
 
 /// After a restart, peering compares the objects written in about this long.
 const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
+/// Or in about so many blocks. A copy that is sent those needs room for them and for what they replace.
+const SAVE_SETTLED_EVERY_BLOCKS: u64 = 1024;
 
 pub struct History {
     /// `settled` here runs ahead of the metadata in the store.
@@ -23,6 +25,7 @@ pub struct History {
     /// Of the last activation or delta.
     pub sealed: Option<Ticket>,
     save_at: Time,
+    blocks_since_save: u64,
 }
 
 impl History {
@@ -34,6 +37,7 @@ impl History {
             caught_up_in: Epoch::ZERO,
             sealed: None,
             save_at: Time::default(),
+            blocks_since_save: 0,
         }
     }
 
@@ -96,10 +100,11 @@ impl History {
         Ok(())
     }
 
-    /// Saves what has changed, if the last time was long enough ago.
-    pub fn save_if_due(&mut self, cx: &mut Context) -> Result<(), Refusal> {
-        if cx.now() >= self.save_at {
-            self.save_at = cx.now() + SAVE_SETTLED_EVERY;
+    /// After an operation of so many blocks. Saves what has changed, if the last time was long enough ago.
+    pub fn save_if_due(&mut self, cx: &mut Context, blocks: u64) -> Result<(), Refusal> {
+        self.blocks_since_save += blocks;
+        if cx.now() >= self.save_at || self.blocks_since_save >= SAVE_SETTLED_EVERY_BLOCKS {
+            (self.save_at, self.blocks_since_save) = (cx.now() + SAVE_SETTLED_EVERY, 0);
             self.save(cx)?;
         }
         Ok(())

@@ -23,5 +23,7 @@ treat as they do a dark server's. `a_drive_that_cannot_be_opened_is_waited_forâ€
 
 **That caused a stall.** A size of zero stood for a drive that had not been opened, but a dead one can open and have that size. Its rebuild and its groups' merges then waited for the grace period.
 The outside check's story `deleted-snapshots-make-room` showed it. A drive now remembers whether it was opened. `a_drive_that_opens_with_no_blocks_has_failed` catches `empty-drive-passes-for-late`.
+Its review restarted a real server with drives of 0 bytes, 4,095 bytes, one block and half their size. Each was reported as failed, with its size, and was rebuilt within 15 s. Like any failed drive,
+one that gets its size back is not used until its server restarts.
 
 **The cost.** Under systemd, a server restarts for each batch of late drives. A drive that has died and vanished by a restart is rebuilt after the grace period, where it took 4 s. The wire format changed.

@@ -35,8 +35,23 @@ to be judged. That is a small part of what its widening would do later, by the s
 **The review** found no fault. By reading, an end that is taken from a break is always earlier than the write that it stands in for, and the comparison ends for a deleted volume and spares the new epoch's writes.
 `a_witness_that_compares_its_last_writes…` adds a block that the source never had, and one that it has written since. Neither fix has had a run on real processes.
 
-## What is left
+## A successor passed over a block in its gap
 
-A successor has no source that could judge its writes. If it was itself a witness with a gap, it keeps a doubtful write while it takes the earlier witness's delta, which fills that gap. When the last delta shows that
-the write was cut off, the block beneath has been passed over, and reads as an error (`known_bug_a_successor_that_misses_four_epochs…`). It is never stale. A fix would ask the earlier witnesses again for each block
-that the last delta uncovers, before the gap counts as filled. That reorders the steps of a succession, and was not tried.
+**How it showed.** It was a known bug. A witness that was still catching up went dark with an unsaved write, and had to succeed the counted copies four epochs later. The block beneath read as an error, although an
+earlier witness had it.
+
+**The cause.** A successor takes the earlier deltas first. Each passes over a block that has a later write, and the writes over the gap are then made final. Only the last delta could show that this write was cut off, and
+by then it was too late.
+
+**The fix.** Before it takes any delta, a successor compares the blocks of its unsettled writes with each later supplier, newest first. The rules are those that it would apply anyway, so a cut-off write is taken back
+before an earlier delta reaches its block. That may uncover a stale block, but only in the gap, which the drive does not claim to hold until the earlier deltas have filled it.
+
+| Option | Why not |
+|---|---|
+| Ask the earlier witnesses again at the end | Until then the gap would be half filled, and a power cut would lose the list of blocks to ask for. |
+| Take back every write that the last delta should have | It may have rotted there, and the attempt may be abandoned. |
+
+**Tests.** `a_successor_that_misses_four_epochs…` is the known bug's test, and catches `earlier-delta-passes-over-a-cut-off-write`. `a_successor_uncovers_nothing_stale…` used to expect the error. It now has a write that
+stays, and still catches `successor-believes-its-gap`.
+
+**The cost** is two round trips for each later delta, and only for a successor that needs several and has such writes. No format changed.

@@ -7,7 +7,7 @@ This one looked for what the reviews of [witnesses](review-witnesses.md), [the s
 | Finding | Now |
 |---|---|
 | A witness [took saved writes back](bug-witness-misses-four-epochs.md#it-took-saved-writes-back) if only a break showed where its epoch had ended | Fixed |
-| Without a break it [kept a cut-off write](bug-witness-misses-four-epochs.md#it-kept-a-cut-off-write), which was known | Fixed, except on a successor |
+| Without a break it [kept a cut-off write](bug-witness-misses-four-epochs.md#it-kept-a-cut-off-write), which was known | Fixed, and since then on a successor too |
 | A full successor or recruit [waits for room](bug-full-drive-keeps-nothing.md#the-last-seconds-writes) that it does not need | Open, with a test |
 
 ## What held

@@ -56,14 +56,21 @@ pub fn take_back_cut_off_writes(cx: &mut Context, history: &History, damage: &mu
 
 /// The blocks of unsettled writes that are too old for the history to say whether they were cut off.
 pub fn doubtful_blocks(cx: &Context, history: &Lineage) -> BTreeMap<ObjectKey, BlockSet> {
-    let mut doubtful = BTreeMap::new();
+    unsettled_blocks(cx, |version| history.is_beyond_ends(version))
+}
+
+pub fn unsettled_blocks(
+    cx: &Context,
+    is_wanted: impl Fn(Version) -> bool,
+) -> BTreeMap<ObjectKey, BlockSet> {
+    let mut found = BTreeMap::new();
     for (version, object, blocks) in cx.local.store.unsettled(cx.group()) {
-        if history.is_beyond_ends(version) {
-            let all = doubtful.entry(object).or_insert(BlockSet::EMPTY);
+        if is_wanted(version) {
+            let all = found.entry(object).or_insert(BlockSet::EMPTY);
             *all = all.union(blocks);
         }
     }
-    doubtful
+    found
 }
 
 /// Must come before any claim to hold more of the past. The drive has had all of that beneath each of

@@ -178,18 +178,19 @@ fn a_write_over_a_gap_is_final_once_the_drive_claims_to_have_filled_it() {
     }
 }
 
-/// What a successor has beneath a cut-off write over its gap. An earlier witness has that block.
-fn block_of_a_successor_with_a_gap(later_epochs: u32) -> Content {
+/// A successor with a write over its gap, which the last delta may have too. An earlier witness has the block beneath.
+fn successor_with_a_gap(later_epochs: u32, is_cut_off: bool) -> Rig {
     let (mut witness, mut rig) = (Rig::named(), Rig::with_a_gap());
     witness.source = [(1, BEFORE.at(6))].into();
     witness.follow(EPOCH, in_the_background());
     witness.promise(Epoch { round: 2, ..EPOCH });
     rig.write(1, BEFORE.at(7));
+    rig.source.extend((!is_cut_off).then_some((1, EPOCH.at(1))));
     let link = Supplier { incarnation: witness.token, is_link: true, ..standby_at(BEFORE.at(7)) };
     let latest = Supplier { drive: C, newer_than: BEFORE.at(7), ..standby_at(LATER.at(0)) };
     let end = |round| Epoch { config: 3, round }.at(1);
-    let lineage =
-        (0..later_epochs).map(end).fold(in_the_background().lineage, Lineage::extended_to);
+    let ends = (!is_cut_off).then_some(EPOCH.at(1)).into_iter().chain((0..later_epochs).map(end));
+    let lineage = ends.fold(in_the_background().lineage, Lineage::extended_to);
     (rig.earlier_witness, rig.oldest_listing) = (Some(witness.into()), None);
     rig.recount(&[B, A], &[W]);
     let follow = Follow { lineage, background: false, ..in_the_background() };
@@ -197,20 +198,28 @@ fn block_of_a_successor_with_a_gap(later_epochs: u32) -> Content {
         Epoch { config: 3, round: 9 },
         Follow { roll_forward: vec![link, latest], ..follow },
     );
-    rig.block(1).content
+    assert!(rig.ack.ready, "the successor waits for ever");
+    rig
 }
 
-/// If the lineage has forgotten where this drive's epoch ended, the write stays on top until it is too
-/// late to take the earlier witness's block.
+/// After four epochs the lineage has forgotten where this drive's ended, and only the last delta shows
+/// that the write was cut off.
+#[test]
+fn a_successor_that_misses_four_epochs_passes_over_no_block_in_its_gap() {
+    for later_epochs in [1, 4] {
+        let block = successor_with_a_gap(later_epochs, true).block(1);
+        assert_eq!(block, zeroed(BEFORE.at(6)), "a saved block is lost");
+    }
+}
+
+/// The write stays on top, so the earlier witness's block is passed over.
 #[test]
 fn a_successor_uncovers_nothing_stale_beneath_a_write_over_its_gap() {
-    assert_eq!([1, 4].map(block_of_a_successor_with_a_gap), [Content::Zero, Content::Lost]);
-}
-
-#[test]
-#[should_panic(expected = "a saved block is lost")]
-fn known_bug_a_successor_that_misses_four_epochs_passes_over_a_block_in_its_gap() {
-    assert_eq!(block_of_a_successor_with_a_gap(4), Content::Zero, "a saved block is lost");
+    for later_epochs in [1, 4] {
+        let mut rig = successor_with_a_gap(later_epochs, false);
+        assert_eq!(rig.block(1), zeroed(EPOCH.at(1)));
+        assert!(!rig.can_take_back(1, BEFORE.at(7)));
+    }
 }
 
 /// A repair would find that write on another old copy, after a guest has read the block beneath.

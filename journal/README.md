@@ -281,6 +281,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
 - [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
 - [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
+- [A repair took an older block from another history](bug-another-history-proves-a-block.md)
+- [A drive whose read errors pass is erased with the last copy](bug-read-errors-pass-too-late.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)

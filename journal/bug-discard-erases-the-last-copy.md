@@ -14,8 +14,7 @@ may have the block. A copy from before an accepted loss is still erased at once,
 
 **The cost.** Such a copy takes its room until its group has three copies and one of them has been read in full.
 
-**The review**, by reading, found no release that can race the command. It found two things that we have left.
+**The review**, by reading, found no release that can race the command. It found two things, of which we have left the first.
 
 - A drive that restarts at that moment does not disown its writes. If it is taken back, it is left alone again, and the operator is asked twice.
-- A drive that is taken back proves blocks by its own head. If the operator trusted an old image that held a cut-off write, and that write then rots on every copy, the drive supplies the block that the true
-  history had there. That is within what [a false oath may cost](../docs/promises.md) (C7 and Q12). Forgetting the head would end that. But it would also lose blocks after an oath that was true, since only a head can prove the block behind a successor's marker.
+- A drive that is taken back proved blocks by its own head, which [has since been fixed](bug-another-history-proves-a-block.md).

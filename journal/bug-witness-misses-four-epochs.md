@@ -55,3 +55,5 @@ before an earlier delta reaches its block. That may uncover a stale block, but o
 stays, and still catches `successor-believes-its-gap`.
 
 **The cost** is two round trips for each later delta, and only for a successor that needs several and has such writes. No format changed.
+
+**The review** looked at an abandoned comparison, three suppliers, a rotten supplier, a full drive and a pruned object, by reading. It found no fault, and found the changed test as strict. There has been no run on real processes.

@@ -28,7 +28,7 @@ pub(super) fn is_fetch_of_a_delta(message: &Message) -> bool {
 
 fn is_repair_from_an_old_copy(message: &Message) -> bool {
     let Message::Peer(envelope) = message else { return false };
-    matches!(envelope.body, Body::Pull { source: SourceKind::Any, .. })
+    matches!(envelope.body, Body::Pull { source: SourceKind::Any(_), .. })
 }
 
 impl<'a> World<'a> {
@@ -260,6 +260,7 @@ mod tests {
 
     use super::*;
     use crate::Profile;
+    use crate::opened::Opened;
     use crate::scenario::Scenario;
 
     /// No guest reads the blocks until the drive has been back for a while. A second block is then lost
@@ -293,6 +294,40 @@ mod tests {
             world.hatch(("rot-is-not-seen", rot_is_not_seen_before_a_drive_returns)).unwrap();
             assert_eq!(world.excuses.lost_blocks(), 0, "seed {seed}");
         }
+    }
+
+    /// The same, but the drive cannot read those blocks for the first half minute after its return.
+    fn drive_returns_with_read_errors(
+        world: &mut World<'_>,
+        [_, _, c]: Cast,
+    ) -> Result<(), Failure> {
+        world.shorten_grace()?;
+        world.quiesce()?;
+        let (group, drive) = (world.first_group().id, world.drive_in(c).expect("its server runs"));
+        let (its, is_data) = (&mut world.slots[c].drive, |it| it != VolumeId::CATALOG);
+        let mut live = its.image().written();
+        live.retain(|&it| Opened::would_miss_of(its, it, group, is_data));
+        world.cut_power(c);
+        world.insist("a dark drive is not let go", |world| {
+            Ok((!world.first_group().lists(drive)).then_some(()))
+        })?;
+        world.run_for(millis(2000))?;
+        world.copies().into_iter().for_each(|slot| world.rot_volumes(slot, is_data));
+        live.into_iter().for_each(|block| world.slots[c].drive.make_unreadable(block));
+        world.restore_power(c);
+        world.run_for(millis(30_000))?;
+        world.slots[c].drive.make_all_readable();
+        Ok(())
+    }
+
+    #[test]
+    #[should_panic(expected = "a saved block is lost")]
+    fn known_bug_a_drive_whose_read_errors_pass_is_erased_with_the_last_copy() {
+        let mut world = World::new(Scenario::draw(0, Some(Profile::LastCopies)), None);
+        world.boot().unwrap();
+        world.write_everything();
+        world.hatch(("read-errors-pass", drive_returns_with_read_errors)).unwrap();
+        assert_eq!(world.excuses.lost_blocks(), 0, "a saved block is lost");
     }
 
     /// The old copy returns on a drive that is short of room, while its replacement is still empty. The

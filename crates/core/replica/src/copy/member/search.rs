@@ -35,7 +35,11 @@ impl Search {
         if now >= self.call_at && !damage.has_suspects() {
             for drive in damage.unasked(&cx.route.record) {
                 let id = *self.call.get_or_insert_with(|| cx.shared.nonce());
-                cx.send(drive, epoch, Body::Pull { id, source: SourceKind::Any, query: nothing() });
+                cx.send(
+                    drive,
+                    epoch,
+                    Body::Pull { id, source: SourceKind::Any(None), query: nothing() },
+                );
                 self.call_at = now + cx.timing().patience();
             }
         }

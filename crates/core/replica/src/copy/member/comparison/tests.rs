@@ -28,7 +28,9 @@ impl Rig {
         assert!(!rig.is_finished_at(5));
         let asked = rig.it.sent();
         let at_least_as_far = SourceKind::Whole { at_least: 5 };
-        assert!(matches!(asked[..], [(B, Body::Pull { source, .. })] if source == at_least_as_far));
+        assert!(
+            matches!(&asked[..], [(B, Body::Pull { source, .. })] if *source == at_least_as_far)
+        );
         for (_, found) in rig.it.found() {
             let Found::Blocks { blocks, .. } = found else { panic!("it lists nothing") };
             rig.comparison.handle_own_blocks(&blocks);

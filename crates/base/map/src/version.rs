@@ -58,6 +58,13 @@ pub struct MapVersion {
     pub writer: WriterId,
 }
 
+impl MapVersion {
+    /// A version that no map has. A rebuild of the map tells it to each drive that it reads.
+    pub const fn embargo(revision: u64) -> Self {
+        Self { revision, writer: WriterId(0) }
+    }
+}
+
 impl fmt::Display for MapVersion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "revision {} (writer {:x})", self.revision, self.writer.0)
@@ -115,6 +122,11 @@ pub struct KnownVersions {
 impl KnownVersions {
     pub fn iter(self) -> impl Iterator<Item = MapVersion> {
         self.newest.into_iter().chain(self.obeyed.filter(|_| self.obeyed != self.newest))
+    }
+
+    /// Given from when the drive hears of one until it hears of the rebuilt map.
+    pub fn embargo(self) -> Option<MapVersion> {
+        self.newest.filter(|&it| it == MapVersion::embargo(it.revision) && self.obeyed != Some(it))
     }
 
     /// What is known once someone other than a manager has passed on a version.

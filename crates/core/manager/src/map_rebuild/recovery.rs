@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, MapVersion, RackId, ServerId, ShardId, Site, Source, WriterId};
+use holdfast_map::{GroupRecord, MapVersion, RackId, ServerId, ShardId, Site, Source};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Holder;
 
@@ -99,7 +99,7 @@ impl Recovered {
     /// A version that no map has, and that stays the newest that a drive has heard of until it hears of the
     /// rebuilt one. That contains it, since its horizon is above all that the drives have described.
     pub fn embargo(&self) -> MapVersion {
-        MapVersion { revision: self.highest_revision + EMBARGO_MARGIN, writer: WriterId(0) }
+        MapVersion::embargo(self.highest_revision + EMBARGO_MARGIN)
     }
 
     /// Whether a drive has heard of another rebuild's map, against which this embargo is too low.

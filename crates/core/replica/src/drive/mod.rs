@@ -7,6 +7,7 @@ mod announcements;
 mod claims;
 mod copies;
 mod description;
+mod embargo;
 mod enrolment;
 mod open;
 mod ownership;

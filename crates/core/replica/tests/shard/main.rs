@@ -1,5 +1,6 @@
 //! One shard on simulated drives, with no cluster around it.
 
+mod embargoes;
 mod formats;
 mod old_maps;
 mod opening;

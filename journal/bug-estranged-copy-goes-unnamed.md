@@ -6,7 +6,7 @@ But there are four ways to it in which nothing asks. The first two were reproduc
   stood still, while `status` said "Healthy", and the next rebuild was refused for two histories. The guide and the refusal now say to wipe them.
 - An operator chooses one of two histories, and brings a drive of the other back unwiped. The copy is then right to stay out.
 - A copy has followed a record that never served, as in a short fork, and that record has forgotten a term from the time of the copy's last write. It cannot tell a term that it has forgotten from one that it never had.
-- A failover reached the copy between a rebuild's survey and its end. [That now takes](bug-rebuild-undoes-the-other-etcds-commands.md) a primary that only another etcd's managers can reach.
+- A failover reached the copy between a rebuild's survey and its end. [An embargo now prevents that](bug-embargo-is-evaded.md).
 
 The group then had a member that ran and never caught up, and `status` said to wait.
 

@@ -17,6 +17,7 @@ We thought of letting servers tell managers too. But then a revoked server could
 
 **The review** broke it with the story `held-requests`. A thief sent `map rebuild` but for its last byte, and that after the revocation had returned. Such a call needs
 no map, so only the door had judged it. The door now judges again once it has the whole request, which covers a credential that has run out too.
+A second review, by reading, found no way past that. The only other call with a body is the one for a token, and a token is refused together with the credential that asked for it.
 
 **What is left.** A manager that reaches neither an etcd nor a manager that knows of it cannot learn of it, until a rebuild of the map has read the drives.
 

@@ -25,5 +25,5 @@ and `a_copy_that_is_left_alone_does_not_refute_the_map_that_is_rebuilt_from_it`.
 
 `a_rebuilt_map_does_not_cover_the_changes_made_after_another_rebuild` now has the drives forget the first embargo, since it no longer reached its rule otherwise.
 
-**The review,** by reading, held it against rebuilds that overlap or are cut off, and saves that are in flight, and found the changed test as strict. It noted two limits. A drive answers before its embargo is durable, so one that
-loses power just then forgets it, and the other side stops only if some drive does not. And a drive still takes routes from peers, so a primary that the survey cannot reach can still fail over with it. That copy is then [named](bug-estranged-copy-goes-unnamed.md).
+**The review,** by reading, held it against rebuilds that overlap or are cut off, and saves that are in flight, and found the changed test as strict. It noted two limits, which were
+[bugs of their own](bug-embargo-is-evaded.md).

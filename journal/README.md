@@ -227,6 +227,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Both standbys hang before a cut, and one dead server then needs an operator](bug-both-standbys-hang-before-a-cut.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
+- [Each forced detach could add 256 MiB to a gateway](bug-deaf-clients-outlive-their-allowance.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)

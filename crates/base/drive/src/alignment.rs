@@ -16,11 +16,14 @@ use crate::{AccessError, sysfs};
 /// The unit of a partition's `start`, whatever the device's sectors are.
 const SYSFS_SECTOR_BYTES: i64 = 512;
 
-/// A file is judged by the device that its file system is on.
+/// A file is judged by the devices that its file system is on.
 pub(crate) fn check(path: &Path, drive: &File) -> Result<(), AccessError> {
     let metadata = drive.metadata().map_err(AccessError::during("examine", path))?;
-    let is_device = metadata.file_type().is_block_device();
-    check_at(path, &sysfs::of_device(if is_device { metadata.rdev() } else { metadata.dev() }))
+    if metadata.file_type().is_block_device() {
+        return check_at(path, &sysfs::of_device(metadata.rdev()));
+    }
+    check_at(path, &sysfs::of_device(metadata.dev()))?;
+    sysfs::beneath_btrfs(drive).iter().try_for_each(|device| check_at(path, device))
 }
 
 fn check_at(path: &Path, device: &Path) -> Result<(), AccessError> {

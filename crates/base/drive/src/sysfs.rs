@@ -2,7 +2,9 @@
 //!
 //! Invariant: it is only ever read. Changing a setting would change the kernel and not the drive.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{major, minor};
@@ -18,4 +20,29 @@ pub(crate) fn setting(device: &Path, name: &str) -> Option<String> {
 /// A partition has no queue of its own, and uses its disk's.
 pub(crate) fn queue_setting(device: &Path, name: &str) -> Option<String> {
     ["queue", "../queue"].into_iter().find_map(|queue| setting(&device.join(queue), name))
+}
+
+/// The devices of the Btrfs that a file is on, if it is on one. Its files name none of them.
+pub(crate) fn beneath_btrfs(file: &File) -> Vec<PathBuf> {
+    let mounted = mounted_btrfs_device(file).and_then(|it| of_device(it).canonicalize().ok());
+    let Some(mounted) = mounted else { return Vec::new() };
+    let list = |folder: &Path| -> Vec<PathBuf> {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.path().canonicalize().ok()).collect()
+    };
+    (list("/sys/fs/btrfs".as_ref()).iter())
+        .map(|file_system| list(&file_system.join("devices")))
+        .find(|devices| devices.contains(&mounted))
+        .unwrap_or_default()
+}
+
+/// The one device that the table of mounts gives for it.
+fn mounted_btrfs_device(file: &File) -> Option<u64> {
+    let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
+    let mount = about.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
+    let mounts = fs::read("/proc/self/mountinfo").ok()?;
+    let mounts = String::from_utf8_lossy(&mounts);
+    let line = mounts.lines().find(|line| line.split(' ').next() == Some(mount))?;
+    let source = line.split_once(" - btrfs ")?.1.split(' ').next()?;
+    Some(fs::metadata(source).ok()?.rdev())
 }

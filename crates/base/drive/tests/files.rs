@@ -414,6 +414,33 @@ fn a_file_is_refused_if_its_file_system_straddles_physical_sectors() {
 }
 
 #[test]
+fn a_file_on_btrfs_is_judged_by_each_of_its_devices() {
+    let run = |program, arguments: &[&Path]| {
+        loop_device::run(std::process::Command::new(program).args(arguments));
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let (path, mount) = (directory.path().join("disk"), directory.path().join("mount"));
+    std::fs::File::create(&path).unwrap().set_len(512 << 20).unwrap();
+    let Some(disk) = LoopDevice::attach(&path) else { return };
+    if !std::fs::read_to_string("/proc/filesystems").unwrap().contains("btrfs") {
+        return eprintln!("skipped: this kernel has no Btrfs");
+    }
+    let aligned = disk.add_partition_of(1, 2048, 400_000);
+    let straddling = disk.add_partition_of(2, 500_001, 400_000);
+    std::fs::create_dir(&mount).unwrap();
+    run("mkfs.btrfs", &[&aligned]);
+    run("mount", &[&aligned, &mount]);
+    let file = mount.join("drive");
+    let before = holdfast_drive::create(&file, 1 << 16, Kind::File)
+        .and_then(|()| open(&file, Kind::Threads).map(drop));
+    run("btrfs", &["device".as_ref(), "add".as_ref(), &straddling, &mount]);
+    let after = open(&file, Kind::Threads).map(drop);
+    run("umount", &["--lazy".as_ref(), &mount]);
+    before.unwrap();
+    assert!(matches!(after, Err(AccessError::Misaligned { .. })), "{after:?}");
+}
+
+#[test]
 fn a_file_refuses_discards_and_keeps_its_blocks() {
     each_engine(|_, drive| {
         let now = &mut Time(0);

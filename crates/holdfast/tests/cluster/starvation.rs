@@ -18,6 +18,7 @@ use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
 use holdfast_nbd::client::{Address, Options, Uri};
 use holdfast_vhost::{Client, Command, SOCKET_EXTENSION};
 use holdfast_wire::Message;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::ioctl_fionread;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::Signal;
@@ -248,5 +249,32 @@ fn clients_that_read_no_replies_share_one_allowance() -> Result<()> {
         ensure!(answered() <= 9, "the gateway holds {} replies of 32 MiB", answered());
         deaf.retain(|it| !is_answered(it));
     }
+    cluster.finish()
+}
+
+#[test]
+fn deaf_clients_of_past_attachments_do_not_add_up() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--set gateway.lanes=1"))?;
+    let (mut honest, data) = (connect(&cluster.volume("honest", "--size 8M")?)?, noise(1, MIB));
+    let mut deaf = Vec::new();
+    for name in ["a", "b", "c", "d"] {
+        let uri = cluster.volume(name, "--size 32M")?;
+        for _ in 0..7 {
+            let mut client = connect(&uri)?;
+            client.submit(0, holdfast_nbd::Command::Read { offset: 0, length: 32 << 20 });
+            client.send()?;
+            eventually("a reply", || Ok((ioctl_fionread(&client)? > 0).then_some(())))?;
+            deaf.push(client);
+        }
+        cluster.run(&format!("volume detach {name} --force"))?;
+    }
+    let is_open = |it: &&holdfast_nbd::client::Client| {
+        let mut hang_up = [PollFd::new(*it, PollFlags::empty())];
+        poll(&mut hang_up, Some(&Timespec::default())) == Ok(0)
+    };
+    let open = || deaf.iter().filter(is_open).count();
+    eventually("the gateway to hold 512 MiB at most", || Ok((open() <= 16).then_some(())))?;
+    save(&mut honest, &data)?;
+    ensure!(open() >= 15, "only {} clients are left to be told", open());
     cluster.finish()
 }

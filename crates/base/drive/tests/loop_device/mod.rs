@@ -24,9 +24,13 @@ impl LoopDevice {
     /// Adds a partition of 1 MiB that begins at a 512-byte sector, and returns its path.
     #[allow(dead_code, reason = "not every test program uses it")]
     pub fn add_partition(&self, number: u32, start: u32) -> PathBuf {
+        self.add_partition_of(number, start, 2048)
+    }
+
+    pub fn add_partition_of(&self, number: u32, start: u32, sectors: u32) -> PathBuf {
         run(Command::new("addpart")
             .arg(&self.0)
-            .args([number, start, 2048].map(|n| n.to_string())));
+            .args([number, start, sectors].map(|n| n.to_string())));
         format!("{}p{number}", self.0.display()).into()
     }
 }

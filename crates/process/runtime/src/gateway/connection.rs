@@ -23,7 +23,7 @@ use crate::now;
 
 const REQUESTS_PER_TURN: usize = 128;
 /// Enough for four connections that each have all that they may.
-const MOST_BUFFERED_BYTES: usize = 256 << 20;
+pub const MOST_BUFFERED_BYTES: usize = 256 << 20;
 
 /// What a volume's connections hold together, in requests and in replies that have not been read.
 pub type Buffered = Arc<AtomicUsize>;
@@ -47,7 +47,7 @@ pub struct Connection {
     pub client: Option<Certificate>,
     pub buffered: Buffered,
     /// Its own part of that.
-    charged_bytes: usize,
+    pub charged_bytes: usize,
     may_have_input: bool,
     /// The client will send nothing more, but may still be waiting for replies.
     pub half_closed: bool,

@@ -20,5 +20,15 @@ a drive full as soon as it had the copy, while reporting that it was a tenth use
 
 **The cost.** Sparse groups weigh more, so rebuilds of them stop sooner, and the balancer evens out room instead of data.
 
-**What is left.** Each entry is taken to be as large as its drive's average. A single group that takes a fifth of a drive or more, and whose entries are far larger than its neighbours', is still misjudged
-(`known_bug_a_group_with_far_larger_entries…`). To mend that, each volume's row would have to count its bytes of leaf, which change whenever a neighbouring key does.
+## A group with far larger entries
+
+**How it showed.** Each entry was taken to be as large as its drive's average. A group that took a fifth of a drive for large markers, beside one with small ones, was taken for smaller than it was, so the loop could come back.
+
+**The fix.** A volume's row counts the bytes of its entries, in place of their number. We had thought that hard, because an entry's size depends on its neighbour. But rows are kept by adding each node that is made and subtracting each that is replaced,
+and a node knows its bytes. Only how full the leaves are is still the drive's average, and that matters only for leaves that are under half full.
+
+**Tests.** `a_group_with_far_larger_entries_than_its_neighbours_is_not_taken_for_smaller` is the known bug's test, unchanged, and catches `markers-are-all-one-size`. The audit in every torture test compares each row with the tree.
+
+**The cost.** Drive format 10, in which a row is as large as it was. A checkpoint measures the entries of each node that holds several volumes once more. We have not timed that.
+
+**The review**, by reading, looked for a way in which a row could drift from the tree, and found none.

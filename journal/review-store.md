@@ -34,4 +34,4 @@ It found nothing, in the suite's seeds or in 1,500 others.
 | [A write that is held up](bug-two-servers-share-a-device.md#a-write-that-is-held-up) | The argument stands. To be safe, a new owner would have to shun for ever every block that the old one might be writing. |
 | [An idle drive that hangs only on barriers](bug-idle-drive-hangs-on-writes.md) | Only a barrier can show it. To find it within a second, every idle drive would need several a second, and a slow one would pass for a hang. One every few seconds would still break the promise. No data is at risk. |
 | [Overwrites that outrun a merge](bug-overwrites-outrun-a-merge.md) | Writes already wait while room is on its way. A write that waited for a merge which has yet to begin would hold up the seal of its own layer, and would wait for ever without managers. |
-| [A group with far larger entries](bug-sparse-copy-is-begun-for-ever.md) | It needs a new format, for a group that fills a fifth of a drive with markers. No fix was tried. |
+| [A group with far larger entries](bug-sparse-copy-is-begun-for-ever.md) | It needed a new format, and has since been fixed. |

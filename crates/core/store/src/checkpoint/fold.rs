@@ -206,7 +206,7 @@ fn note_progress(state: &mut State, upkeep: Upkeep, reached: Key) {
         }
         Task::Reap(prefix) => {
             state.index.volumes.change_usage(prefix, |left| {
-                state.space.contradictions += left.entries;
+                state.space.contradictions += left.entry_bytes;
                 Usage::default()
             });
         }

@@ -240,8 +240,13 @@ impl Node {
         {
             let data_blocks =
                 entries.iter().filter_map(|entry| entry.slot.address()).count() as u64;
+            // A volume's first key is written in full, whatever comes before it.
+            let entry_bytes = match entries.len() == self.entries.len() {
+                true => self.entry_bytes,
+                false => entry::sizes(entries).sum(),
+            };
             let sum = usage.entry(entries[0].object.prefix).or_default();
-            *sum = sum.plus(Usage { entries: entries.len() as u64, data_blocks });
+            *sum = sum.plus(Usage { entry_bytes: entry_bytes as u64, data_blocks });
         }
     }
 

@@ -28,14 +28,15 @@ pub trait Row: Copy + FromBytes + IntoBytes + Immutable + KnownLayout + Unaligne
 /// What the index holds under one prefix. It counts what newer entries hide, until they meet it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    pub entries: u64,
+    /// What its entries take in their nodes.
+    pub entry_bytes: u64,
     pub data_blocks: u64,
 }
 
 impl Usage {
     pub fn plus(self, other: Self) -> Self {
         Self {
-            entries: self.entries + other.entries,
+            entry_bytes: self.entry_bytes + other.entry_bytes,
             data_blocks: self.data_blocks + other.data_blocks,
         }
     }
@@ -43,7 +44,7 @@ impl Usage {
     /// Stops at zero, since a row came from the drive and may be wrong.
     pub fn minus(self, other: Self) -> Self {
         Self {
-            entries: self.entries.saturating_sub(other.entries),
+            entry_bytes: self.entry_bytes.saturating_sub(other.entry_bytes),
             data_blocks: self.data_blocks.saturating_sub(other.data_blocks),
         }
     }
@@ -57,7 +58,7 @@ pub struct VolumeRow {
     group: U32,
     volume: U64,
     is_deleted: u8,
-    entries: U64,
+    entry_bytes: U64,
     data_blocks: U64,
 }
 
@@ -68,7 +69,7 @@ impl VolumeRow {
             group: group.0.into(),
             volume: volume.0.into(),
             is_deleted: is_deleted.into(),
-            entries: 0.into(),
+            entry_bytes: 0.into(),
             data_blocks: 0.into(),
         }
     }
@@ -87,11 +88,15 @@ impl VolumeRow {
     }
 
     pub fn usage(&self) -> Usage {
-        Usage { entries: self.entries.get(), data_blocks: self.data_blocks.get() }
+        Usage { entry_bytes: self.entry_bytes.get(), data_blocks: self.data_blocks.get() }
     }
 
     pub fn with_usage(self, usage: Usage) -> Self {
-        Self { entries: usage.entries.into(), data_blocks: usage.data_blocks.into(), ..self }
+        Self {
+            entry_bytes: usage.entry_bytes.into(),
+            data_blocks: usage.data_blocks.into(),
+            ..self
+        }
     }
 }
 

@@ -30,7 +30,7 @@ pub struct Volumes {
     /// The sum of each group's saved rows that are not deleted.
     group_usage: BTreeMap<GroupId, Usage>,
     /// Of all saved rows.
-    pub entries: u64,
+    pub entry_bytes: u64,
 }
 
 impl Volumes {
@@ -47,14 +47,14 @@ impl Volumes {
             graveyard: BTreeSet::new(),
             empty: BTreeSet::new(),
             group_usage: BTreeMap::new(),
-            entries: 0,
+            entry_bytes: 0,
         };
         for row in rows {
             let (name, usage) = ((row.group(), row.volume()), row.usage());
             let is_plausible = row.key() < MAX_SAVED_PREFIX
                 && row.volume() <= VolumeId::MAX
                 && usage.data_blocks <= blocks
-                && usage.entries <= blocks << 12;
+                && usage.entry_bytes <= blocks << 12;
             if !is_plausible || !row.is_deleted() && volumes.live.insert(name, row.key()).is_some()
             {
                 return None;
@@ -149,7 +149,7 @@ impl Volumes {
     /// Removes a row with nothing under its prefix, unless the next checkpoint has a use for it.
     pub fn remove_empty(&mut self, prefix: Prefix) {
         let row = *self.saved.get(prefix).expect("it is a saved row");
-        assert_eq!(row.usage().entries, 0, "a volume's row was removed from under its entries");
+        assert_eq!(row.usage().entry_bytes, 0, "a volume's row was removed from under its entries");
         if self.changed.contains_key(&prefix) {
             return;
         }
@@ -171,12 +171,12 @@ impl Volumes {
 
     /// Adds a row to the sets and sums that are derived from `saved`.
     fn enter(&mut self, row: &VolumeRow) {
-        match (row.usage().entries, row.is_deleted()) {
+        match (row.usage().entry_bytes, row.is_deleted()) {
             (0, _) => _ = self.empty.insert(row.key()),
             (_, true) => _ = self.graveyard.insert(row.key()),
             _ => {}
         }
-        self.entries = self.entries.saturating_add(row.usage().entries);
+        self.entry_bytes = self.entry_bytes.saturating_add(row.usage().entry_bytes);
         if !row.is_deleted() {
             self.set_usage(row.group(), self.usage_of(row.group()).plus(row.usage()));
         }
@@ -185,7 +185,7 @@ impl Volumes {
     fn leave(&mut self, row: &VolumeRow) {
         self.empty.remove(&row.key());
         self.graveyard.remove(&row.key());
-        self.entries = self.entries.saturating_sub(row.usage().entries);
+        self.entry_bytes = self.entry_bytes.saturating_sub(row.usage().entry_bytes);
         if !row.is_deleted() {
             self.set_usage(row.group(), self.usage_of(row.group()).minus(row.usage()));
         }

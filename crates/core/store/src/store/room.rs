@@ -88,12 +88,13 @@ impl Room {
     }
 }
 
-/// In blocks of dense data. Each entry is taken to be as large as the average one in the leaves.
+/// In blocks of dense data. Its leaves are taken to be as full as the drive's others.
 pub fn taken_by(state: &State, usage: Usage) -> u64 {
     let (layout, totals) = (&state.superblock.layout, state.index.tree.totals);
-    let in_leaves = state.index.volumes.entries.saturating_sub(totals.buffered).max(1);
-    let entry_bytes = totals.leaf_bytes.div_ceil(in_leaves).min(MAX_GROWTH_BYTES as u64);
-    let index_blocks = layout.index_blocks(usage.entries.saturating_mul(entry_bytes));
+    // A leaf counts as at least half full, and is joined to another below a quarter.
+    let slack = totals.leaf_bytes as f64 / state.index.volumes.entry_bytes.max(1) as f64;
+    let index_blocks =
+        layout.index_blocks((usage.entry_bytes as f64 * slack.clamp(1.0, 2.0)) as u64);
     let dense_block = 1.0 + layout.index_blocks(MIN_DATA_BYTES as u64);
     (((usage.data_blocks as f64 + index_blocks) / dense_block) as u64).max(usage.data_blocks)
 }

@@ -250,8 +250,7 @@ fn the_room_that_a_group_takes_foretells_a_full_drive_however_sparse_it_is() {
 
 /// Both groups hold only markers. Those of the first are far apart, and have long versions.
 #[test]
-#[should_panic(expected = "its size is misjudged")]
-fn known_bug_a_group_with_far_larger_entries_than_its_neighbours_is_misjudged() {
+fn a_group_with_far_larger_entries_than_its_neighbours_is_not_taken_for_smaller() {
     let mut rig = Rig::formatted(1, 1 << 14, Tuning::for_drive(1 << 14));
     let long = Epoch { config: u32::MAX, round: u32::MAX }.at(1 << 60);
     let groups = [(0, 50_000, 80_000, long), (1, 150_000, 1, version(1))];

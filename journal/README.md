@@ -199,7 +199,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
-- [Dissolving copysets and evening out data undo each other](bug-dissolving-undoes-evening-out.md)
+- [Dissolving copysets and evening out data undid each other](bug-dissolving-undoes-evening-out.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)

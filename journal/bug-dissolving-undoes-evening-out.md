@@ -1,14 +1,20 @@
-# Dissolving copysets and evening out data undo each other
+# Dissolving copysets and evening out data undid each other
 
-This is still open. `known_bug_dissolving_and_evening_out_undo_each_other` shows it, on 15 servers that get 20 more and are balanced by copysets as a large cluster is.
+**How it showed.** 15 servers that were balanced by copysets got 20 more, and were left with about a tenth more copysets than they may have. Some six groups then went round three of them without end, two at a time. No group lacked a copy,
+but `status` never said balanced.
 
-**How it shows.** The cluster is left with about a tenth more copysets than it may have. Some six groups then go round three of them without end, two at a time. No group lacks a copy, and the drives are even to within a group or two. It costs
-those copies' traffic, and `status` never says balanced. `holdfast balancer pause` stops it. Harrowgate's growth by a fifth has not shown it.
+**The cause.** [The order of measures](bug-balancer-moves-in-circles.md) let a dissolving strain a drive, and forbade evening out to feed a copyset that was being dissolved. But which those are is worked out afresh in each round, from where
+the data is. A copyset gave a group away, had nowhere to put the next, and so was no longer being dissolved. Evening out then gave the group back.
 
-**The cause.** [The order of measures](bug-balancer-moves-in-circles.md) lets a dissolving strain a drive, and forbids evening out to feed a copyset that is being dissolved. But which those are is worked out afresh in each round. Two copysets of one
-drive take turns: each is fed while the other is dissolved.
+**The fix.** The measure no longer depends on that choice. While there are too many, a copyset is **spare** if each of its drives has more than its share. That changes only when a copyset is made or ended. A spare copyset takes groups only from spare ones
+that are no larger, or from an overfull drive. So a dissolving either lowers the number of groups in spare copysets, or raises the sum of the squares of their sizes, and no evening out takes either back.
 
-**An attempt.** While there were too many, no copyset that could be dissolved next was filled from a larger one. That brought the count down to within four of the limit, but one or two groups went on moving, so we left it out.
+**An attempt that failed.** While there were too many, no copyset that could be dissolved next was filled from a larger one. That brought the count down to within four of the limit, but one or two groups went on moving.
 
-**What might do.** To count only the groups in copysets whose drives all have one to spare. Evening out would never feed such a copyset while there are too many, and a dissolving would feed one only if it is the larger.
-That has a measure which always falls. But it changes how a drained rack's copies are gathered, and so needs a run at full size.
+**Tests.** `evening_out_does_not_undo_the_dissolving_of_a_copyset` lays out twelve drives that stand at the start of such a circle, and catches the planted bug `spare-copyset-is-fed`. The known bug's test became
+`a_fleet_that_more_than_doubles_comes_to_rest`, which now ends with exactly as many copysets as it may have.
+We also drew fleets of 6 to 16 drives, with heavy groups on too many random copysets. Before the fix, 19 of 3,669 went in circles. With it none of those did, and the drives ended as even. We have not yet run the fix at Harrowgate's size.
+
+**The cost.** While there are too many copysets, a drive that is short may stay so, if it could only be filled by feeding a spare one. Copysets whose groups fit nowhere else stay, as they did.
+
+**The review**, by reading, found no flaw, and judged the changed test stricter.

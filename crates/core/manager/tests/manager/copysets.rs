@@ -382,26 +382,43 @@ fn the_balancer_of_a_large_cluster_moves_no_group_in_circles() {
     );
 }
 
-/// The fleet more than doubles, which leaves it with too many copysets. Dissolving one makes a drive short,
-/// and filling that drive again feeds a copyset that is dissolved in the next round.
+/// Twelve drives have 16 copysets, which is one too many. A group can be dissolved from 2, 5, 8 into
+/// 5, 6, 8, or the other way. That leaves a drive short, which the same group would fill again.
 #[test]
-#[should_panic(expected = "moves a group in circles")]
-fn known_bug_dissolving_and_evening_out_undo_each_other() {
+fn evening_out_does_not_undo_the_dissolving_of_a_copyset() {
+    #[rustfmt::skip]
+    let sets = [
+        ([0, 1, 10], 4), ([0, 2, 9], 3), ([0, 5, 11], 5), ([1, 2, 7], 3), ([1, 3, 4], 1), ([1, 3, 10], 4),
+        ([2, 5, 8], 3), ([2, 9, 11], 3), ([3, 5, 6], 2), ([3, 6, 8], 5), ([4, 5, 11], 1), ([4, 6, 7], 3),
+        ([4, 7, 10], 4), ([4, 9, 11], 3), ([5, 6, 8], 1), ([7, 8, 9], 3),
+    ];
+    let mut fleet = Fleet::new(4, 12, 1, 0);
+    fleet.settle();
+    let places = sets.into_iter().flat_map(|(set, groups)| std::iter::repeat_n(set, groups));
+    for (mut group, set) in fleet.world.groups().into_iter().zip(places) {
+        for (member, server) in group.members.iter_mut().zip(set) {
+            member.drive = DriveId(server * 256);
+            member.rack = RackId::named(&format!("rack{}", server % 4));
+        }
+        (group.primary, group.config) = (group.members[0].drive, group.config + 1);
+        group.standbys.clear();
+        fleet.world.put_group(&group);
+        fleet.world.script.sizes.insert(group.id, 2 * MEAN_GROUP_BLOCKS);
+    }
+    fleet.world.tick();
+    assert_eq!(fleet.copysets(), sets.len());
+    fleet.settle();
+}
+
+/// That leaves it with too many copysets, and with drives that each dissolving makes short.
+#[test]
+fn a_fleet_that_more_than_doubles_comes_to_rest() {
     let mut fleet = Fleet::new(15, 15, 12, 0);
     fleet.settle();
     fleet.world.script.sizes = fleet.groups().map(|it| (it.id, MEAN_GROUP_BLOCKS)).collect();
     fleet.add_servers((0..12).cycle().take(20));
-    let (mut places, mut arrivals) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
-    for _ in 0..900 {
-        fleet.world.run(1);
-        for group in fleet.groups().filter(|it| it.moving.is_none() && it.onward.is_empty()) {
-            if places.insert(group.id, drives_of(group)) != Some(drives_of(group)) {
-                let times = arrivals.entry((group.id, drives_of(group))).or_default();
-                *times += 1;
-                assert!(*times < 10, "the balancer moves a group in circles");
-            }
-        }
-    }
+    let outcome = fleet.settle();
+    assert!(outcome.copysets <= outcome.drives * 5 / 4 && outcome.fullest < 1.1, "{outcome:?}");
 }
 
 /// Few drives and lumpy groups leave some drive out of tolerance for good, and so the balancer always

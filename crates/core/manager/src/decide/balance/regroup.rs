@@ -10,7 +10,8 @@
 //! 1. The groups on overfull drives. No transfer makes a drive overfull, or gives to one that is.
 //! 2. The copysets that drives lack of their shares. Only this and the first can justify a new copyset
 //!    once the cluster has all that it may.
-//! 3. The copysets beyond that limit, and then the sizes of those that are being dissolved.
+//! 3. The copysets beyond that limit. While there are any, the groups in *spare* copysets, which are those
+//!    that no drive needs for its share, and then how evenly the spare ones share those groups.
 //! 4. The strain on drives whose data is out of tolerance.
 //! 5. The unevenness of the drives' numbers of groups.
 
@@ -176,6 +177,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         sets.sort_by_cached_key(|set| shuffle(set.lot(), round));
         for from in sets.into_iter().take(MOST_TRIED) {
             if self.slots > 0
+                && self.is_spare(from)
                 && let Some(transfer) = self.way_out_of(from)
             {
                 self.begin(transfer);
@@ -202,6 +204,7 @@ impl<'a, 'b> Planner<'a, 'b> {
             let takes_it = |to: &Copyset| {
                 *to != set
                     && !surplus.contains(to)
+                    && !self.scatters(set, *to)
                     && to.without(set).all(|drive| can_take(self.pan(drive), largest))
             };
             let ways_out = self.destinations(set).filter(takes_it);
@@ -225,6 +228,21 @@ impl<'a, 'b> Planner<'a, 'b> {
     fn share_of_copysets(&self, drive: DriveId) -> usize {
         let groups = self.pan(drive).target(Measure::Groups);
         (groups / self.copysets.usual_groups as f64).round().max(1.0) as usize
+    }
+
+    /// Whether there are too many copysets, and this is one that could go. Unlike `surplus`, that does not
+    /// depend on where the data is, so it stays the same until a copyset is made or ended.
+    fn is_spare(&self, set: Copyset) -> bool {
+        self.copysets.count() > self.copysets.most()
+            && !self.copysets.groups(set).is_empty()
+            && set.drives().all(|it| self.copysets.on(it).len() > self.share_of_copysets(it))
+    }
+
+    /// Whether a group that went that way might have to be dissolved out again, with nothing gained. A
+    /// spare copyset gathers only from other spare ones that are no larger.
+    fn scatters(&self, from: Copyset, to: Copyset) -> bool {
+        let size = |set| self.copysets.groups(set).len();
+        self.is_spare(to) && !(size(from) <= size(to) && self.is_spare(from))
     }
 
     fn needs_a_copyset(&self, pan: &Pan) -> bool {
@@ -439,6 +457,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         from != to
             && !self.surplus.contains(&to)
             && (!is_last || !from.drives().any(falls_short) || is_urgent())
+            && (!self.scatters(from, to) || is_urgent())
             // A copyset that is being dissolved may have nowhere else to go.
             && (self.surplus.contains(&from) || self.copysets.may_share_another_group(from, to))
     }

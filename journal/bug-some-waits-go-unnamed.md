@@ -38,6 +38,20 @@ serve (`a_long_wait_behind_a_volumes_own_limit_is_only_a_note`).
 
 **What is left.** Each lane names only its ten longest stalls. A gateway does not say which primary it cannot reach; its log does.
 
+## The stalls among the known issues
+
+We then asked `status` about each of those. It named every wait, but gave two of them a wrong cause.
+
+| Stall | It said | It now says |
+|---|---|---|
+| A copy that its group needs has no room to catch up | The copies are agreeing on a new epoch; read the logs | That they may be waiting for room, on which drive, and what to do |
+| A gateway has missed two dozen restarts of a group | Check that hypervisor's network | That the group refuses that gateway, why, and to restart it |
+
+For the second, a gateway reports that a group has refused its receipt. A group that really lacks those writes refuses it too, and a restart would then hide the loss. But such a group stops serving, and `status` then gives no such advice.
+
+The tests are `a_group_that_cannot_begin_to_serve_beside_a_full_drive…`, `a_gateway_that_a_group_refuses…` and `a_volume_whose_receipt_is_refused…`, with the planted bugs `full-drive-passes-for-peering` and `doubted-gateway-goes-unnamed`.
+The cost is one more state in a gateway's report, in wire protocol 17. A review by reading found one thing: that state lasts until the stream opens, even if the gateway has since been cut off from the group.
+
 ## An operator who does what status says
 
 The simulator's eager operator used to run only in the storms of five profiles, and knew two commands. It now also reads `status` in the calm, and in a quarter of the seeds of every other profile.

@@ -70,7 +70,8 @@ delay, and the policy is what protects its guests.
 ## One hang that we could not repeat
 
 On 6291470, `postgresql_keeps_what_it_confirmed_when_everything_loses_power` failed once in CI. After the first cut the cluster came back
-and the guest booted, which reads its disk. It then printed nothing for fifteen minutes, so it was stuck in its first `mount` or `umount`.
+and the guest booted, which reads its disk. It then printed nothing for fifteen minutes. So it was stuck in its first `mount` or `umount`, or never got the command,
+which reaches it through an emulated serial port.
 The machine did not keep the cluster's logs. **We do not know whether Holdfast stalled a request or the emulated guest hung.**
 
 On the same code we then tried, without one hang:

@@ -480,4 +480,6 @@ pub enum VolumeState {
     Failed(String),
     /// It serves, but a write waits until the host has shared memory to stage it in.
     ShortOfMemory,
+    /// It waits, because a group cannot show that it has the writes that this gateway saved.
+    Doubted,
 }

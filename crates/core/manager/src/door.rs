@@ -130,6 +130,7 @@ fn vet_volume(mut report: VolumeReport) -> VolumeReport {
             *why = start.filter(|it| !it.is_control()).collect();
         }
         VolumeState::Waiting
+        | VolumeState::Doubted
         | VolumeState::Serving
         | VolumeState::Released
         | VolumeState::ShortOfMemory => {}

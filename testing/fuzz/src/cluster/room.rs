@@ -213,6 +213,9 @@ fn known_bug_a_merge_that_is_suspended_keeps_a_full_drives_room_from_others() {
     });
     it.run_until(Duration::from_secs(60), |_| has_ended.get());
     let ends_meanwhile = has_ended.get();
+    let status = format!("{:?}", it.call(Request::Status { fresh: false }));
+    let is_named = status.contains("has paused for volume db, on a nearly full drive");
+    assert!(ends_meanwhile || is_named, "status does not say why: {status}");
     it.change_tasks(|_| {});
     it.wait();
     assert!(!it.show("db").merging, "it is stuck for good");

@@ -73,6 +73,22 @@ fn a_volume_whose_stream_is_closed_waits_or_says_that_it_was_turned_away() {
     }
 }
 
+#[test]
+fn a_volume_whose_receipt_is_refused_says_so_until_its_stream_opens() {
+    let mut rig = Rig::new();
+    for (closure, state) in
+        [(Closure::Behind, VolumeState::Doubted), (Closure::Reset, VolumeState::Waiting)]
+    {
+        rig.groups[0].frozen = true;
+        rig.groups[0].reply(Reply::Closed(closure));
+        rig.settle();
+        assert_eq!(rig.state(), state);
+        rig.groups[0].frozen = false;
+        rig.pass(1000);
+        assert_eq!(rig.state(), VolumeState::Serving);
+    }
+}
+
 /// So that a primary which is only overloaded is not buried in resends.
 #[test]
 fn patience_with_a_write_that_never_becomes_durable_doubles_three_times() {

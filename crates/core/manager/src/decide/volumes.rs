@@ -320,7 +320,9 @@ pub fn state<'a>(
     let state = match report.map(|report| &report.state) {
         Some(control::VolumeState::Failed(_)) => VolumeState::Failed,
         _ if attachment.releasing => VolumeState::Detaching,
-        Some(control::VolumeState::Waiting) if sized => VolumeState::Waiting,
+        Some(control::VolumeState::Waiting | control::VolumeState::Doubted) if sized => {
+            VolumeState::Waiting
+        }
         Some(control::VolumeState::Serving | control::VolumeState::ShortOfMemory) if sized => {
             VolumeState::Serving
         }

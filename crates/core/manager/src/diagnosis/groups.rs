@@ -6,7 +6,7 @@ use holdfast_block::{DriveId, GroupId};
 use holdfast_map::GroupRecord;
 use holdfast_wire::control::{CopyState, Headroom, Stall};
 
-use super::some;
+use super::{losses, some};
 use crate::COPIES;
 use crate::api::{DriveCondition, GroupCounts, Status};
 use crate::decide::loss::{self, Doubt};
@@ -29,6 +29,7 @@ enum Verdict {
     SurvivorIsDamaged,
     NoSecondCopy,
     NeedsManager,
+    PeeringWithoutRoom,
     Peering,
     OneWholeCopy,
     CopyLeftAlone,
@@ -118,6 +119,7 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
             (None, Some(Stall::SurvivorIsDamaged { .. })) => Verdict::SurvivorIsDamaged,
             (None, Some(Stall::NoSecondCopy { .. })) => Verdict::NoSecondCopy,
             (None, Some(Stall::NeedsManager)) => Verdict::NeedsManager,
+            (None, _) if short_of_room(view, group).next().is_some() => Verdict::PeeringWithoutRoom,
             (None, _) => Verdict::Peering,
         };
     }
@@ -168,6 +170,12 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     } else {
         Verdict::Unsettled
     }
+}
+
+/// Its drives that may have to take blocks before it can serve, and have little room for them.
+fn short_of_room(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
+    let drives = group.drives().filter(|&it| group.member(it).is_some() || group.is_witness(it));
+    drives.filter(move |&it| view.headroom(it) != Headroom::Enough)
 }
 
 fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status) {
@@ -255,6 +263,18 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             stalled("a change of members is waiting for a manager"),
             "Check that the servers reach most of the managers, and that those reach etcd.",
         ),
+        Verdict::PeeringWithoutRoom => {
+            let drives = groups.iter().flat_map(|id| short_of_room(view, &view.map.groups[id]));
+            status.warn(
+                format!(
+                    "The copies of {named} are agreeing on a new epoch, and may be waiting for room \
+                     on {}.",
+                    losses::name(view, BTreeSet::from_iter(drives))
+                ),
+                "This should take well under a second. If it lasts, bring back any copy that is \
+                 missing, or delete a volume that has data there.",
+            );
+        }
         Verdict::Peering => status.warn(
             format!("The copies of {named} are agreeing on a new epoch."),
             "This should take well under a second. If it lasts, read the servers' logs.",

@@ -10,6 +10,7 @@ use std::time::Duration;
 use holdfast_block::GroupId;
 use holdfast_map::{GatewayId, RateLimits};
 use holdfast_wire::catalog::Subject;
+use holdfast_wire::control;
 use holdfast_wire::traffic::VolumeTraffic;
 
 use super::some;
@@ -140,7 +141,12 @@ fn is_throttled(view: View, volume: &VolumeRecord, traffic: &VolumeTraffic) -> b
 
 fn is_short_of_memory(view: View, volume: &VolumeRecord) -> bool {
     let (_, report) = volumes::state(view, volume);
-    report.is_some_and(|it| it.state == holdfast_wire::control::VolumeState::ShortOfMemory)
+    report.is_some_and(|it| it.state == control::VolumeState::ShortOfMemory)
+}
+
+fn is_doubted(view: View, volume: &VolumeRecord) -> bool {
+    let (_, report) = volumes::state(view, volume);
+    report.is_some_and(|it| it.state == control::VolumeState::Doubted)
 }
 
 fn why_guests_wait(
@@ -153,6 +159,13 @@ fn why_guests_wait(
     let is_stalled = |id: &GroupId| view.map.groups.get(id).is_none_or(|it| !view.is_serving(it));
     if groups.iter().any(is_stalled) {
         ("a group is not serving".to_owned(), "See what is said of the groups.")
+    } else if !only_read && is_doubted(view, volume) {
+        let cause = format!(
+            "a group serves, but refuses {}, which has missed so many of its restarts that its saved \
+             writes cannot be checked",
+            gateway(view, volume)
+        );
+        (cause, "If that lasts, restart the gateway, unless drives were restored from images.")
     } else if !only_read && is_short_of_memory(view, volume) {
         let cause = format!("the shared memory of {} is full", gateway(view, volume));
         (

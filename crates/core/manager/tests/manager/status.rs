@@ -1,19 +1,19 @@
 use std::time::Duration;
 
-use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_block::{DriveId, GroupId, Time, Version};
 use holdfast_manager::api::{
     Attach, DriveCondition, EtcdDatabase, LostBlock, Peer, PeerCondition, PeerState, Request,
-    Response, ScrubRound,
+    Response, ScrubRound, Status,
 };
 use holdfast_manager::etcd;
 use holdfast_map::{Endpoint, RateLimits};
 use holdfast_wire::Node;
-use holdfast_wire::control::{LaneReport, Loss, ToManager};
+use holdfast_wire::control::{CopyState, LaneReport, Loss, Stall, ToManager, VolumeState};
 use holdfast_wire::traffic::{Counts, Traffic, VolumeTraffic};
 
 use crate::server::{Bay, Server};
 use crate::snapshots::{clone, delete, run, take, world_with};
-use crate::volumes::{attach, lane, start};
+use crate::volumes::{attach, lane, start, volume_report};
 use crate::world::{ManagerNode, World, assert_notes, assert_says, create};
 
 #[test]
@@ -156,6 +156,48 @@ fn a_guest_that_gets_no_answers_is_named_although_every_group_serves() {
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.run(4);
     assert_says(&status_after(&mut world, 20), "get no answers: a group is not serving");
+}
+
+/// A group that really lacks saved writes stops serving. A restart of the gateway would hide that loss.
+#[test]
+fn a_gateway_that_a_group_refuses_is_to_be_restarted_only_while_the_group_serves() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "a", 1);
+    let volume = world.volume(0, attach("a", false));
+    let status = |world: &mut World| {
+        let (per_second, stalled_for) = (Default::default(), Some(Duration::from_secs(20)));
+        let busiest =
+            vec![VolumeTraffic { volume: volume.id, per_second, commit_p99: None, stalled_for }];
+        let report = LaneReport {
+            volumes: vec![volume_report(&volume, VolumeState::Doubted)],
+            traffic: Traffic { busiest, ..Traffic::default() },
+            ..LaneReport::default()
+        };
+        world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+        world.managers[0].core.status(world.now)
+    };
+    let says_restart = |it: &Status| format!("{:?}", it.problems).contains("restart the gateway");
+    let refused = status(&mut world);
+    assert_says(&refused, "refuses gateway a, which has missed so many of its restarts");
+    assert!(says_restart(&refused));
+
+    let stall = Stall::BehindGateway { saved: Version::MAX, holder: None };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.run(2);
+    assert!(!says_restart(&status(&mut world)));
+}
+
+#[test]
+fn a_group_that_cannot_begin_to_serve_beside_a_full_drive_is_said_to_wait_for_room() {
+    let mut world = World::healthy(3, 3, 1);
+    world.script.primaries_say = Some(CopyState::Peering);
+    world.run(2);
+    assert_says(&world.status(0), "are agreeing on a new epoch.");
+    world.servers[1].bays[0].full = true;
+    world.run(2);
+    let status = world.status(0);
+    assert_says(&status, &format!("waiting for room on drive {}", world.servers[1].bays[0].drive));
+    assert_eq!(status.groups.not_serving, status.groups.total);
 }
 
 #[test]

@@ -56,22 +56,25 @@ fn report_as_of(
     (state, step): (VolumeState, Option<Move>),
     visits_serial: u64,
 ) -> VolumeInfo {
-    let (volume, generation) = (of.id, of.generation);
-    let volumes = vec![VolumeReport {
-        visits_serial,
-        step,
-        volume,
-        generation,
+    let volumes = vec![VolumeReport { visits_serial, step, ..volume_report(of, state) }];
+    let report = LaneReport { revision: 0, volumes, ..LaneReport::default() };
+    world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));
+    world.run(1);
+    world.volume(0, Request::Show { name: of.name.clone() })
+}
+
+pub fn volume_report(of: &VolumeInfo, state: VolumeState) -> VolumeReport {
+    VolumeReport {
+        visits_serial: 0,
+        step: None,
+        volume: of.id,
+        generation: of.generation,
         size_bytes: SIZE,
         state,
         clients: 0,
         vacated_below: Default::default(),
         parents: holdfast_wire::control::Parents::Needed,
-    }];
-    let report = LaneReport { revision: 0, volumes, ..LaneReport::default() };
-    world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));
-    world.run(1);
-    world.volume(0, Request::Show { name: of.name.clone() })
+    }
 }
 
 pub fn attach(gateway: &str, force: bool) -> Request {

@@ -588,5 +588,5 @@ Its unit test covers it.
 ### `failed-drives-return` asked too much
 
 It ran `map rebuild` as the dark servers were starting, and failed if the map was called current and later refused. But until a drive has reported, nobody can know of a change that only it has heard of (Q14).
-So the check was wrong. The story now asks three times. While those servers are dark, which it never tried before, and as they start, the map may be called current only if no write was saved without the failed drives.
-Once every manager has heard every drive, the old rule applies. It catches `failed-drives-are-not-waited-for` (1 run of 1).
+So the check was wrong. The story now asks three times. While those servers are dark, which it never tried before, and as they start, the map may be called current only if no write was answered without the failed drives.
+Once every manager has heard every drive, the old rule applies. It catches `failed-drives-are-not-waited-for` (1 run of 1). A reviewer found a gap in each of the two changed stories, and both were closed as proposed.

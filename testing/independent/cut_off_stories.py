@@ -119,8 +119,8 @@ def medley(w, may_fill=False):
     cluster.must("volume", "delete", "steady")
     cluster.must("balancer", "pause")
     # The tenant's snapshots and rewrites often leave nothing that is needed beneath its cut-off writes. This volume has neither.
-    first, *_ = fill(w, w.new_guest("bystander", Shape(8 * MIB), queues=0))
-    dark, *dead = shuffled(w, list(holders(w, first)))
+    fill(w, w.new_guest("bystander", Shape(12 * MIB), queues=0))
+    dark, *dead = shuffled(w, list(holders(w, tenant.writes[0][0])))
     require(len(dead) == 2, "the first block is not on three servers")
 
     def drain():
@@ -160,7 +160,7 @@ def medley(w, may_fill=False):
     if is_full := may_fill and w.chance():
         overfill(w)
         tenant.complete(tenant.guests["t"], [request("trim", 16 * MIB, w.random.choice([BLOCK, MIB]))], [request("flush")])
-    cut_off(w, tenant, [dark], dark, spread("write", 8 * MIB))
+    cut_off(w, tenant, [dark], dark, spread("write", 12 * MIB))
     if is_full:
         make_room()
     faults = [drain, cut_servers, kill_gateway, return_briefly, *[fill_drives] * 3 * may_fill]

@@ -157,6 +157,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
+- [Another etcd could get round a rebuild's embargo](bug-embargo-is-evaded.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
 - [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
@@ -203,7 +204,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
-- [Dissolving copysets and evening out data undo each other](bug-dissolving-undoes-evening-out.md)
+- [Dissolving copysets and evening out data undid each other](bug-dissolving-undoes-evening-out.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)

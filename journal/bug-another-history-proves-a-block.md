@@ -16,3 +16,5 @@ repair can ask a drive before any sync has begun.
 **Tests.** `a_drive_proves_blocks_only_in_the_history_that_it_shares…` has both cases, with the old copy's own store, and catches `another-history-proves-a-block`. It has had no run on real processes.
 
 **The cost.** The wire protocol changed.
+
+**The review**, by reading, looked for valid proofs that are now refused, and found none. A lineage forgets a break after 24 more, and the old claim then returns, as it does for a sync.

@@ -51,3 +51,11 @@ An operator may trust it in that case, and only then.
 its writes back did not look at what it had uncovered, and so could forget a marker. It now does.
 
 **What is left.** A history remembers where its last four epochs ended. What a witness does after more than that [has its own entry](bug-witness-misses-four-epochs.md).
+
+## A gap that is filled while the group peers
+
+This is still open (`known_bug_a_witness_that_fills_its_gap_while_peering…`). Nothing can be settled while a group peers. So a witness that fills its gap then makes all its unsettled writes final, even where the block beneath
+is newer than its gap. If that attempt fails, such a write is cut off after all, and the counted copies are destroyed before another witness has widened its delta, that block reads as an error. It is never stale.
+
+Waiting would stop the peering for good, and keeping every block beneath serves stale data, as `gap-is-filled-beneath-a-write` shows. A fix must read the version beneath each write, and make only those final that lie over the gap.
+The store can settle only a prefix of a tail, and that was not tried.

@@ -37,16 +37,43 @@ recruit that becomes a witness now has that recruit answer first.
 and reads go on. Those are the writes of the last moment, or of the last second if the survivor has restarted. The survivor cannot tell whether the write was saved, so it also waits
 when going on would have been harmless. If only one of the copies that return lacks the write, it takes `trust-survivor`, as it always has with two voters. Otherwise there is one more round of pulls, for blocks that were about to be pulled anyway. The wire protocol and the map changed.
 
-**What is left.** A drive that went dark while it was being drained [used to count as given up](bug-drain-gives-up-a-drive-that-goes-dark.md). A recruit whose drive is full only checks the tail, and does not keep it. And if an unsaved write rots on two drives that both took it, the group has gone on with it, as it has with any
-write that it loses on every drive.
+**Since then.** A drive that went dark while it was being drained [used to count as given up](bug-drain-gives-up-a-drive-that-goes-dark.md). What is still open is [below](#what-is-left).
 
 **The review** rotted only a part of the tail, brought the other drives back in any order, and restarted servers meanwhile. None of 80 seeds lost a block, and 44 of them met the damage. With `tail-is-not-checked`, 7 of 20 did.
 It found the changed tests as strict as before.
 
 ## A write that rots on two copies
 
-This is still open (`known_bug_an_unsaved_write_that_rots_on_two_copies…`). Two voters have the same unsaved write, so neither pulls it and neither objects. If it has rotted on both, the group goes on with a marker.
+**How it showed.** It was a known bug. A copy goes dark, and a dead guest's write that it lacks rots on both other copies. They have the same versions, so neither pulls that write and neither objects. The group went on
+with a marker, which later displaced the saved block on the third copy.
 
-We tried to have the witness take the tail of two voters, as it does a lone voter's. The group then waited for the third copy, as it should. But when that copy was counted as the successor, the two voters dropped it
-again at once, since it had no vote. The simulator showed a new config every few milliseconds, and in the end the block was lost anyway. A real fix must change how votes are judged. It must also stop a primary from
-replacing a witness that is late only because it is looking for that write, and it adds a round of pulls to every failover. We judged all that more dangerous than one block that rots on two drives while it is unsaved.
+**The attempt that failed.** The witness took the tail of two voters in every failover, and the third copy was counted as a successor when it returned. But the two voters dropped it again at once, since it had no vote.
+The simulator showed a new config every few milliseconds, and in the end the block was lost anyway.
+
+**The fix** counts nobody, and adds no message to an ordinary failover. The witness pulls those writes for its delta anyway, and now objects if one is lost on both voters. The group then waits for the dropped copy. If that
+lacks the write, the voters sync from it, as they would from a [fallback source](damaged-authority.md). [protocol.md](../docs/design/protocol.md#the-tail-of-two-voters) has the rules.
+
+If that copy has restarted, an operator must trust it. No rule can do without that, since an image from just before a *saved* write gives the very same answers. With `one-dropped-copy-is-believed`, 8 of the 10 seeds
+that play such an image served stale data.
+
+**Tests.** The simulator's profile `sharedtails` has four plots: the third copy lacks the writes, has them, is destroyed, or is an old image. With `witness-marks-a-shared-tail`, 9 of the 10 seeds of the first plot lose a block.
+None of 400 seeds that the suite does not use failed. Unit tests catch `one-dropped-copy-is-believed`, `tail-that-was-served-is-undone` and `witness-objects-before-the-voters`. The known bug's unit test gave the witness an
+order that no primary gives there now, so that plot replaces it. The model has no part for this, and it has had no run on real processes.
+
+**The cost** is availability, as for a lone survivor, and it is a known issue of its own (`known_bug_two_copies_with_a_damaged_tail…`).
+
+- The voters cannot tell whether the write was saved. So if the third copy is dead, the group takes no write until that drive is replaced or drained. One block used to read as an error, and the rest worked.
+- A merge or a flattening that has just copied a marker looks like such a write, although nothing new has rotted.
+- If the third copy is an old image too, the operator must take that drive out or accept a loss. Trusting it brings older blocks back.
+
+**The review** found that an epoch without a witness can serve reads of the tail and leave no trace. So the voters go back only if a drive that took no write was awaited in every config since the drop.
+
+## What is left
+
+Each of these has a known bug's test. In all of them the group goes on with an unsaved write that no drive can read, and its marker displaces the block beneath.
+
+| Case | Why it stays |
+|---|---|
+| Two voters have no witness | Nobody reads their tail. They could do that themselves in every failover, but it can rot just afterwards, and no third drive holds it. |
+| The drive that goes dark is their witness | The block beneath is then spread over that drive and an old copy. Joining those takes a succession, which is the attempt that failed. |
+| A lone survivor's recruit is full, and the write rots later | The recruit only checks the tail. It cannot wait for room, since nothing can be deleted until the group serves (promise L8). |

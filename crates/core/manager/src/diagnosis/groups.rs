@@ -205,7 +205,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             or_accept(),
         ),
         Verdict::NewestIsDamaged => status.critical(
-            stalled("the last writes before a restart are damaged on every copy that has them"),
+            stalled("the last writes are damaged on every copy that has them"),
             "`holdfast trust-survivor` goes on with the intact copy. Those writes were never saved, \
              so nothing is lost, unless that copy's drive was restored from an image.",
         ),
@@ -238,7 +238,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             "Run `holdfast map rebuild`, or start etcd on its newest data.",
         ),
         Verdict::SurvivorIsDamaged => status.critical(
-            stalled("one copy is left, and some of its last writes are damaged. The rest may be read"),
+            stalled("some of the last writes are damaged on every copy that is left. The rest may be read"),
             format!(
                 "{} If they are gone for good, `holdfast drain` gives them up. The damaged blocks \
                  then read as errors until they are rewritten.",

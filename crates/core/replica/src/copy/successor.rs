@@ -138,7 +138,7 @@ pub fn earlier_deltas(
 
 /// Whether it has the last saved write, provided that it is no old image itself. One that has taken
 /// a write of a later epoch than its delta's is exposed by its own answer.
-fn is_up_to_date(
+pub fn is_up_to_date(
     record: &GroupRecord,
     answers: &Answers,
     drive: DriveId,

@@ -264,18 +264,32 @@ fn a_successor_learns_from_an_earlier_witness_that_a_volume_is_deleted() {
     assert!(saved_fences::is_deleted(&rig.it.cx(), OBJECT.volume));
 }
 
-/// The write never reached the third copy. The witness finds it damaged on both others, and yet lets the
-/// group go on with it, so its marker later displaces that copy's block.
+/// The write never reached the third copy. If the group went on with it, its marker would later displace
+/// that copy's block. A write that is known to be saved holds nothing up.
+#[test]
+fn a_witness_objects_to_an_unsaved_write_that_has_rotted_on_two_copies() {
+    for (settled, objects) in [(BASE, true), (BEFORE.at(7), false)] {
+        let mut witness = Rig::named();
+        (witness.source, witness.rotten) = ([(0, BEFORE.at(7))].into(), Some(BEFORE.at(7)));
+        witness.follow(EPOCH, Follow { may_object: true, settled, ..in_the_background() });
+        assert_eq!((witness.ack.source_is_damaged, witness.ack.owes_delta), (objects, objects));
+    }
+}
+
+/// While the group peers, the witness is given an earlier base. That attempt fails, and its last write is
+/// cut off after all. It had the saved write beneath, which was never in its gap.
 #[test]
 #[should_panic(expected = "a saved block is lost")]
-fn known_bug_an_unsaved_write_that_rots_on_two_copies_destroys_the_block_beneath() {
-    let (mut witness, mut old_copy) = (Rig::named(), Rig::copy());
-    old_copy.recount(&[B, C], &[W]);
-    for rig in [&mut witness, &mut old_copy] {
-        (rig.source, rig.rotten) = ([(0, BEFORE.at(7))].into(), Some(BEFORE.at(7)));
-        rig.follow(EPOCH, in_the_background());
-    }
-    assert!(witness.ack.owes_delta || old_copy.block(0) == zeroed(BASE), "a saved block is lost");
+fn known_bug_a_witness_that_fills_its_gap_while_peering_gives_up_the_block_beneath() {
+    let mut witness = Rig::with_a_gap();
+    witness.write(2, BEFORE.at(7));
+    witness.write(2, EPOCH.at(1));
+    (witness.oldest_listing, _) = (None, witness.source.insert(2, EPOCH.at(2)));
+    let lineage = in_the_background().lineage.extended_to(EPOCH.at(2));
+    let follow = Follow { lineage, base: Some(BASE), settled: EPOCH.at(1), ..in_the_background() };
+    witness.follow(Epoch { round: 2, ..EPOCH }, follow);
+    let block = witness.joined_to_an_old_copy(EPOCH.at(1)).block(2);
+    assert_eq!(block, zeroed(EPOCH.at(1)), "a saved block is lost");
 }
 
 /// The write had made it forget that damage.

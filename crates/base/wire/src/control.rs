@@ -30,6 +30,9 @@ pub enum ToManager {
     /// The outcome arrives as routes in `Orders`: pushed to every member's shard if a proposal is
     /// accepted, and sent to the proposer if it is outdated. Guests are waiting for this.
     Propose(Vec<Proposal>),
+    /// Likewise, but it would leave two copies with no witness, because no standby will do. A manager that
+    /// knows of other drives only makes those standbys too, so that the proposer can ask them.
+    ProposeUnwitnessed(Proposal),
     /// From a lone survivor that wants to answer reads.
     AskLease(LeaseRequest),
     /// From a primary that too few managers have sent its group's last drop. The answer is the route,

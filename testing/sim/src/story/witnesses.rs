@@ -383,3 +383,48 @@ impl<'a> World<'a> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{Profile, Scenario};
+
+    /// A copy and both standbys stop together, which leaves one drive that the primary does not know.
+    /// The power goes before any report could show the managers what has happened.
+    fn standbys_stop_before_a_cut(world: &mut World, [a, b, c]: Cast) -> Result<(), Failure> {
+        let standbys = world.first_group().standbys.into_iter().map(|it| world.slot_of(it));
+        let stopping = Vec::from_iter(standbys.chain([c]));
+        let (seed, span) = (world.scenario.seed, millis(60_000));
+        let stopped = world.drive_in(c).expect("its server runs");
+        for &slot in &stopping {
+            match seed % 2 {
+                0 => world.afflict(slot, Faults::hung(), span),
+                _ => world.cut_power(slot),
+            }
+        }
+        world.nemesis.guests_rest = false;
+        world.run_until(span, |world| !world.first_group().awaits(stopped))?;
+        let dead = if seed % 4 < 2 { a } else { b };
+        world.cut_site(&[dead]);
+        for slot in stopping {
+            match seed % 2 {
+                0 => world.slots[slot].drive.set_faults(Faults::default()),
+                _ => world.restore_power(slot),
+            }
+        }
+        world.work()?;
+        world.restore_power(dead);
+        Ok(())
+    }
+
+    #[test]
+    fn a_fourth_drive_becomes_the_witness_if_both_standbys_stop() {
+        for seed in 0..12 {
+            let mut world = World::new(Scenario::draw(seed, Some(Profile::FullStandbys)), None);
+            world.boot().unwrap();
+            world.write_everything();
+            world.hatch(("standbys-stop-before-a-cut", standbys_stop_before_a_cut)).unwrap();
+            assert_eq!(world.tally.count("operator", "trust-survivor"), 0, "seed {seed}");
+        }
+    }
+}

@@ -5,20 +5,24 @@
 //! In a large cluster the groups of one copyset have the same two, because a witness and the two
 //! copies beside it are one more set of three drives whose loss would lose data.
 //! A standby that is a witness now is never replaced from here; its primary relieves it first.
+//! A group that is about to go on without a witness is first offered more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::DriveId;
 use holdfast_map::GroupRecord;
 use holdfast_wire::control::Headroom;
 
 use super::copysets::{self, Copyset};
+use super::erasure;
 use crate::api::{DriveCondition, Duty};
-use crate::fleet::View;
+use crate::fleet::{REPORT_LIFE, View};
 use crate::mirror::shuffle;
 use crate::{COPIES, Config};
 
 const STANDBYS: usize = 2;
+/// Guests wait while these are tried. If none will do, the primary is probably the one that is cut off.
+const MOST_OFFERED: usize = 6;
 /// A copyset's witness takes a third of a drive's writes, so of this many drives, the one that stands by
 /// for the fewest groups is named.
 const CHOICES_FOR_A_COPYSET: usize = 8;
@@ -120,6 +124,42 @@ impl<'a> Candidates<'a> {
         best.sort_by_key(|&drive| lot(drive));
         best
     }
+}
+
+/// The record to write instead of `next`, which would leave two copies with no witness, if there are
+/// drives that the primary could not ask. It drops nobody, and only makes those standbys too. Reports
+/// are too old to show which of them have just stopped, so the primary finds out, and proposes again.
+pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option<GroupRecord> {
+    let room = MOST_OFFERED.saturating_sub(group.standbys.len());
+    // A proposal can outlive its author, and then every connection has just been lost.
+    let may_answer = |drive| match view.condition(drive) {
+        DriveCondition::Up => !is_full(view, drive),
+        DriveCondition::Silent => view.absent_for(drive) < REPORT_LIFE,
+        _ => false,
+    };
+    let is_untried = |&drive: &DriveId| {
+        !group.lists(drive)
+            && view.map.duty(drive) == Duty::InService
+            && may_answer(drive)
+            && !view.is_left_alone(group.id, drive)
+    };
+    let mut untried = Vec::from_iter(view.map.drives.keys().copied().filter(is_untried));
+    let is_apart = |&drive: &DriveId| fit(view, group, drive) != Fit::SameServer;
+    if untried.iter().any(is_apart) {
+        untried.retain(is_apart);
+    }
+    untried.sort_by_cached_key(|&drive| {
+        let is_beside = next.counted().any(|it| view.map.rack(it) == view.map.rack(drive));
+        (!view.is_up(drive), !is_beside, shuffle(group.id.0.into(), drive.0))
+    });
+    let mut servers = BTreeSet::new();
+    untried.retain(|drive| servers.insert(view.map.drives[drive].shard.server));
+
+    let mut offer = GroupRecord { config: group.config + 1, ..group.clone() };
+    offer.standbys.extend(untried.into_iter().take(room));
+    offer.standbys.sort_unstable();
+    erasure::enforce(view, group, &mut offer);
+    (offer.standbys != group.standbys).then_some(offer)
 }
 
 fn are_ideal(view: View, group: &GroupRecord, standbys: &[DriveId]) -> bool {

@@ -4,8 +4,8 @@
 //! not matter whether, or how late, the proposal is accepted.
 
 use holdfast_block::{DriveId, Time};
-use holdfast_map::Proposal;
-use holdfast_wire::control::Stall;
+use holdfast_map::{GroupRecord, Proposal};
+use holdfast_wire::control::{Stall, ToManager};
 
 use crate::context::{Context, Rare};
 
@@ -75,8 +75,21 @@ impl ConfigProposal {
         }
         let waited = cx.now() - *self.first.get_or_insert(cx.now());
         self.again_at = cx.now() + cx.timing().heartbeat;
-        cx.propose(proposal, waited);
+        if is_unwitnessed(&cx.route.record, &proposal) {
+            cx.shared.post.for_manager.push(ToManager::ProposeUnwitnessed(proposal));
+        } else {
+            cx.propose(proposal, waited);
+        }
     }
+}
+
+/// Whether a failure would leave writes on only two drives, in a cluster that has a fourth. Managers find
+/// a witness in advance for the place of a drive that they excuse.
+fn is_unwitnessed(record: &GroupRecord, proposal: &Proposal) -> bool {
+    let has_failed = |drive| !proposal.counted.contains(&drive) && !record.excused.contains(&drive);
+    (proposal.counted.len(), proposal.witnesses.len()) == (2, 0)
+        && record.awaited().any(has_failed)
+        && !record.standbys.is_empty()
 }
 
 fn unchanged(cx: &Context) -> Proposal {

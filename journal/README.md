@@ -220,7 +220,8 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [New servers stayed empty in a cluster that was called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
-- [Both standbys hang before a cut, and one dead server then needs an operator](bug-both-standbys-hang-before-a-cut.md)
+- [Both standbys hung before a cut, and one dead server then needed an operator](bug-both-standbys-hang-before-a-cut.md)
+- [A late message passed for an endorsement, or for a sign of life](bug-late-message-passes-for-an-endorsement.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)

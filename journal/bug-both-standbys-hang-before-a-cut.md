@@ -1,14 +1,28 @@
-# Both standbys hang before a cut, and one dead server then needs an operator
+# Both standbys hung before a cut, and one dead server then needed an operator
 
-Promise L3. **This bug is open.** It was found after the last fix, and no fix has been tried.
+Promise L3.
 
 **How it showed.** In the outside check's story `cut-offs-in-turn`, the drives of one rack and of one more server hung a second before a power cut. Another server did not return. One group then waited for
 `trust-survivor`, although five servers of six were running.
 
-**The cause,** as the logs show it. One of the group's copies was on a hung drive, so the other two proposed to go on without it, and named no witness. Only [a standby](../docs/design/protocol.md#who-is-the-witness) can be named, and we infer that
-both were among the hung drives. A fourth drive was fit, but the power went before a manager could make it a standby. That left a record with two counted copies, and one of those did not return.
+**The cause.** One of the group's copies was on a hung drive, so the other two proposed to go on without it. Only [a standby](../docs/design/protocol.md#who-is-the-witness) can be named as the witness, and
+both were among the hung drives. A fourth drive was fit, but managers replaced silent standbys only afterwards, and the power went first. That left a record with two counted copies, and one of those did not return.
 
-**The test** is the story `standbys-hang-before-a-cut`, which `open_bugs.py` lists. It failed in 2 runs of 2 on `f1ab9fa8`, and in 2 of 2 on `9cd4036a`, so the latest fixes did not cause it. The story pauses the managers for that second, but it also
-failed in 1 run of 1 without that. In a run where an operator trusted the survivors, two such stalls ended and nothing was lost. Until this is mended, `cut-offs-in-turn` can meet it by chance.
+**The fix.** Such a proposal now says that it has found no witness. A manager that knows of other drives does not accept it, but makes up to four of them standbys too. The group asks those, and proposes
+again. When there is nobody left to add, the drop is accepted as before. Managers have always changed standbys at any time, so nothing that protects data has changed.
 
-**What could be tried.** A manager could hold back a drop that names no witness while it knows of a fit drive, and first make that one a standby. Guests would wait for one more change of the record.
+A drive is offered if it was heard in the last three seconds, even if its connection has just been lost. In the story the managers are paused, and find the proposal only after every server has died.
+
+**What was rejected.**
+- Holding the drop back only when the manager knows that both standbys are down. A report shows that up to three seconds late.
+- A third standby. It would have passed this story, and failed one with another hung drive.
+- Letting the manager name the witness in the same change. If that drive were down too, dropping it would have to be announced.
+- Treating every drop without a witness like this. We built that first. It also held up the drop of a copy in maintenance, for which managers find a witness beforehand, and fifteen of the managers' tests failed,
+  whose servers never name one.
+
+**The cost.** When a copy fails with both standbys, guests wait for one more change of the record and one more round of peering. That takes up to 450 ms if none of the new standbys answers either. The wire has one more request.
+
+**What is left.** A group whose six standbys all fail to answer goes on from two drives, as one with no fourth drive does, since L2 allows guests only a pause.
+
+**Tests.** The story `standbys-hang-before-a-cut` failed in 5 runs of 5 before, and in 0 of 3 after. `a_fourth_drive_becomes_the_witness_if_both_standbys_stop` plays it in the simulator, with drives that hang and with servers that lose
+power. The planted bugs are `unwitnessed-drop-is-accepted-at-once` and `lost-connections-leave-nobody-to-offer`.

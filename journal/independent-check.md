@@ -536,7 +536,7 @@ one, and caught that bug in 2 runs of 6. Only runs of that version are counted a
 1. **`map rebuild` called an old map current** (C5), in `failed-drives-return`. The map lacked only changes that had not been saved, which Q14 allows, and the command ran just before the returning drives had reported.
    Its answer now claims less. The story was left as strict as it was, so it can fail like this again.
 2. **A fix had a bug.** A destroyed drive of no size was waited for like a late one, in `deleted-snapshots-make-room`. Mended in `34da5cd1`.
-3. **Open: [both standbys hang before a cut](bug-both-standbys-hang-before-a-cut.md)** (L3). It is older than these fixes.
+3. **[Both standbys hang before a cut](bug-both-standbys-hang-before-a-cut.md)** (L3), which was fixed afterwards. It is older than these fixes.
 
 ### After the last fix, on `f1ab9fa8`
 

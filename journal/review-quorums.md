@@ -15,5 +15,5 @@ could have done meanwhile, and what a restart or a late message would change. Ea
 - A group's `served_in` can be raised by a report from a fork, but that report also puts the map in doubt.
 - The changes to the tests of a full witness and of copysets that cannot be emptied only add a condition and a test. The fixes for limpers that cannot be timed or are called back cannot swap two probations back and forth.
 
-**What is assumed.** A rival counts as heard when its report arrives, and a manager's route counts when it arrives. A message that is held up for longer than a manager takes to restart and testify, during a live
-fork and a split, could deceive either. We did not reproduce that. The model has one change on each side, so it has neither promoted witnesses nor new groups.
+**What was assumed.** A rival counted as heard when its report arrived, and a manager's route counted when it arrived. A message that is held up for longer than a manager takes to restart and testify, during a live
+fork and a split, could deceive either. Both were [shown and fixed later](bug-late-message-passes-for-an-endorsement.md). The model has one change on each side, so it has neither promoted witnesses nor new groups.

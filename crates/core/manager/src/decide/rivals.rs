@@ -21,9 +21,9 @@ pub fn has_operators_word(group: &GroupRecord) -> bool {
     group.open_vote || group.trusted.is_some()
 }
 
-/// Whether all of them have been heard since `since`.
+/// Whether all of them have been heard in reports that were written after `since`.
 pub fn were_heard(view: View, rivals: &[DriveId], since: Option<Time>) -> bool {
-    since.is_some() && rivals.iter().all(|&it| view.last_up(it) >= since)
+    since.is_some_and(|since| rivals.iter().all(|&it| view.fleet.was_up_after(it, since)))
 }
 
 /// Whether the group could not go on without its silent drives, because most managers cannot testify. It

@@ -56,6 +56,7 @@ impl Manager {
             self.ping_for_parked(now, Endpoint::Shard(shard));
         }
         self.fleet.hear_shard(now, shard, report);
+        self.date_reports(now, shard);
     }
 
     fn check_drive(

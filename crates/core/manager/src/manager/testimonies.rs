@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_map::{MapVersion, WriterId};
+use holdfast_map::{Endpoint, MapVersion, ShardId, WriterId};
+use holdfast_wire::Message;
 
 use super::Manager;
 use crate::api::Testimony;
@@ -51,8 +52,12 @@ impl Manager {
     pub fn handle_testimony(&mut self, now: Time, from: usize, asked: Time, testimony: Testimony) {
         if let Some(heard) = self.testimonies.0.as_mut().and_then(|all| all.get_mut(&from)) {
             let same = heard.as_ref().filter(|it| it.testimony.process == testimony.process);
-            let known_since = same.map_or(now, |it| it.known_since);
-            *heard = Some(Heard { testimony, asked, known_since });
+            let earlier = same.map(|it| it.known_since);
+            *heard = Some(Heard { testimony, asked, known_since: earlier.unwrap_or(now) });
+            if earlier.is_none() {
+                let shards = Vec::from_iter(self.view(now).reports().map(|(shard, _)| shard));
+                shards.into_iter().for_each(|shard| self.date_reports(now, shard));
+            }
         }
     }
 
@@ -87,6 +92,16 @@ impl Manager {
     /// `None` if too many have fallen silent.
     pub(super) fn managers_run_since(&self, now: Time) -> Option<Time> {
         self.enough_run_since(|it| now - it.asked < TESTIMONY_DUE)
+    }
+
+    /// A manager can testify only about drives that have been heard since it started. A report that
+    /// follows the answer to a ping shows that.
+    pub(super) fn date_reports(&mut self, now: Time, shard: ShardId) {
+        let others = self.testimonies.0.iter().flat_map(BTreeMap::values).flatten();
+        let newest = others.map(|it| it.known_since).max();
+        if newest.is_some_and(|since| self.fleet.needs_a_ping(shard, since)) {
+            self.send(Endpoint::Shard(shard), Message::ping(now));
+        }
     }
 
     /// That is at least half of them. This one counts too, since it has heard no drive before it started.

@@ -12,6 +12,7 @@ use crate::etcd::Etcd;
 use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::old_maps::{restart_managers, set_up};
+use crate::server::Server;
 use crate::volumes::{attach, start};
 use crate::world::{GRACE_S, ManagerNode, World, assert_says, create};
 
@@ -101,6 +102,24 @@ fn a_manager_that_has_restarted_on_this_side_does_not_release_a_survivor() {
     assert_that_none_has_parted(&world, &before, &theirs);
 }
 
+/// Its rivals wrote those reports before the split, so they say nothing of what that manager has forgotten.
+#[test]
+fn reports_that_arrive_after_a_managers_restart_do_not_release_a_survivor() {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    let before = world.groups();
+    let working = world.servers.iter().flat_map(Server::working).collect();
+    let late = [4, 5].map(|it| (it, world.servers[it].report(&working, &world.script)));
+    let theirs = split(&mut world, 2, 4, 6);
+    run_only(&mut world, 0..4);
+    world.managers[1] = ManagerNode::new(world.now);
+    world.run(5);
+    for (it, report) in late {
+        world.tell(0, Endpoint::Shard(world.servers[it].id), ToManager::Report(report));
+    }
+    world.run(20);
+    assert_that_none_has_parted(&world, &before, &theirs);
+}
+
 /// The survivor waits for its rivals to be heard again. Their reports also expose the fork, but only once
 /// etcd has been asked.
 #[test]
@@ -139,27 +158,79 @@ fn split_with_one_manager_on_this_side() -> (World, Vec<GroupRecord>, Vec<GroupR
     (world, before, theirs)
 }
 
-/// The volume's old gateway is in the smaller part, and reads from any survivor there that has a lease.
+/// Both parts run only under a fork. Otherwise one of them has lost power, and there is one etcd.
+#[derive(Clone, Copy, PartialEq)]
+enum Running {
+    Both,
+    OnlySmaller,
+    OnlyLarger,
+}
+
+struct Takeover {
+    /// What each manager has heard since the parts lost touch.
+    transcripts: Vec<Vec<String>>,
+    has_succeeded: bool,
+    /// Whether the survivor may answer reads afterwards.
+    has_lease: bool,
+}
+
+/// The smaller part has one server, one manager and a volume's gateway. An operator takes that volume by
+/// force in the larger. Each run has a thread of its own, so that its managers get the same entropy.
+fn take_over(running: Running) -> Takeover {
+    let run = move || {
+        let mut world = with_survivors_that_go_on(6, 6, 1);
+        ["old", "new"].into_iter().for_each(|it| _ = start(&mut world, 0, it, 1));
+        let groups = world.volume(0, create("db", 1 << 30, 1)).groups;
+        world.volume(0, attach("old", false));
+        world.run(3);
+        let is_parted = |it: &&GroupRecord| groups.contains(&it.id) && it.counts(drive(5));
+        let group = world.groups().iter().find(is_parted).unwrap().id;
+
+        fork(&mut world, 1, 5, 6);
+        world.wall = Some(5);
+        world.managers[2].fork.take_if(|_| running != Running::Both);
+        let (managers, servers) = match running {
+            Running::Both => (0..0, 0..0),
+            Running::OnlySmaller => (0..2, 0..5),
+            Running::OnlyLarger => (2..3, 5..6),
+        };
+        managers.for_each(|it| lose_manager(&mut world, it));
+        set_up(&mut world, |it| !servers.contains(&it));
+        world.managers.iter_mut().for_each(|it| it.transcript = Some(Vec::new()));
+        world.run(20);
+
+        let call = world.ask(0, attach("new", true));
+        world.run(20);
+        let has_succeeded = world.answer_soon(call).is_ok()
+            && !is_stalled(&world, &world.groups()[group.0 as usize]);
+        let config = world.managers[2].core.groups().find(|it| it.id == group).unwrap().config;
+        let request = LeaseRequest { drive: drive(5), group, config, nonce: 1 };
+        world.tell(2, Endpoint::Shard(world.servers[5].id), ToManager::AskLease(request));
+        world.run(1);
+        let transcripts = world.managers.iter_mut().flat_map(|it| it.transcript.take()).collect();
+        Takeover { transcripts, has_succeeded, has_lease: !world.servers[5].leases.is_empty() }
+    };
+    std::thread::spawn(run).join().unwrap()
+}
+
 #[test]
 #[should_panic(expected = "the old gateway reads stale data")]
 fn known_bug_a_survivor_beyond_a_split_answers_reads_of_a_volume_that_was_taken_by_force() {
-    let mut world = with_survivors_that_go_on(6, 6, 1);
-    ["old", "new"].into_iter().for_each(|it| _ = start(&mut world, 0, it, 1));
-    world.volume(0, create("db", 1 << 30, 1));
-    world.volume(0, attach("old", false));
-    world.run(3);
-    let theirs = split(&mut world, 1, 5, 6);
-    run_only(&mut world, 0..5);
-    world.volume(0, attach("new", true));
+    let split = take_over(Running::Both);
+    assert!(!(split.has_succeeded && split.has_lease), "the old gateway reads stale data");
+}
 
-    let left_behind = theirs.iter().find(|it| it.counts(drive(5)) && it.primary == drive(5));
-    let GroupRecord { id: group, config, .. } = *left_behind.unwrap();
-    assert!(!is_stalled(&world, &world.groups()[group.0 as usize]));
-    world.servers[5].up = true;
-    let request = LeaseRequest { drive: drive(5), group, config, nonce: 1 };
-    world.tell(2, Endpoint::Shard(world.servers[5].id), ToManager::AskLease(request));
-    world.run(1);
-    assert!(world.servers[5].leases.is_empty(), "the old gateway reads stale data");
+/// So the bug above can be ended only by giving up one of these promises.
+#[test]
+fn neither_part_of_a_split_can_tell_it_from_an_outage_in_which_it_must_go_on() {
+    let [split, smaller, larger] =
+        [Running::Both, Running::OnlySmaller, Running::OnlyLarger].map(take_over);
+    assert!(smaller.has_lease, "a survivor with a manager answers no reads (L4)");
+    assert!(larger.has_succeeded, "the loss of one manager and one server has an effect (L2, L6)");
+    for (manager, outage) in [(0, &larger), (1, &larger), (2, &smaller)] {
+        let heard = &split.transcripts[manager];
+        assert!(!heard.is_empty() && *heard == outage.transcripts[manager], "manager {manager}");
+    }
 }
 
 /// A rack is dark, so each group waits for only two drives. The split parts those.
@@ -318,6 +389,20 @@ fn nor_do_they_if_that_manager_restarts_at_once() {
     let mut world = with_survivors_that_go_on(3, 12, 2);
     set_up(&mut world, |server| server != 1 && server != 2);
     world.managers[2] = ManagerNode::new(world.now);
+    world.run(25);
+    assert!(!world.groups().iter().any(|it| is_stalled(&world, it)), "a survivor takes no writes");
+}
+
+/// The copies have been heard since those managers restarted, although nobody asked for a fresh report.
+#[test]
+fn nor_do_they_if_the_other_managers_have_restarted_a_little_earlier() {
+    let mut world = with_survivors_that_go_on(3, 12, 2);
+    for it in [1, 2] {
+        world.managers[it] = ManagerNode::new(world.now);
+        world.managers[it].deaf_to = [1, 2].into();
+    }
+    world.run(3);
+    set_up(&mut world, |server| server != 1 && server != 2);
     world.run(25);
     assert!(!world.groups().iter().any(|it| is_stalled(&world, it)), "a survivor takes no writes");
 }

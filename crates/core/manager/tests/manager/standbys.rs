@@ -2,7 +2,8 @@ use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
 use holdfast_manager::api::{Maintenance, Place, PlaceKind, Request};
-use holdfast_map::{Endpoint, Proposal};
+use holdfast_map::{Endpoint, GroupRecord, Proposal};
+use holdfast_wire::Node;
 use holdfast_wire::control::ToManager;
 
 use crate::world::{World, assert_says};
@@ -61,6 +62,36 @@ fn a_group_whose_standbys_are_silent_gets_others_before_it_needs_a_witness() {
     assert!(group.members.len() > 3, "{group:?}");
     let working: Vec<_> = world.servers.iter().flat_map(|server| server.working()).collect();
     assert!(group.standbys.iter().any(|drive| working.contains(drive)), "{group:?}");
+}
+
+/// The proposal outlives its author, whose connections have all been lost. None of those offered answers.
+#[test]
+fn a_drop_without_a_witness_is_accepted_only_once_other_drives_have_been_offered() {
+    let mut world = World::healthy(5, 15, 2);
+    let before = world.groups().remove(0);
+    let from = Endpoint::Shard(world.servers[server_of(&world, before.primary)].id);
+    let servers = before.drives().map(|it| server_of(&world, it)).collect::<BTreeSet<_>>();
+    let counted = Vec::from_iter(before.counted().take(2));
+    for server in &mut world.servers {
+        server.up = false;
+        world.managers[0].core.handle_link_down(world.now, Endpoint::Shard(server.id));
+    }
+    let [offered, dropped] = [(); 2].map(|()| {
+        let GroupRecord { id: group, config, primary, .. } = world.groups().remove(0);
+        let (counted, witnesses) = (counted.clone(), Vec::new());
+        let drop = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+        world.tell(0, from, ToManager::ProposeUnwitnessed(drop));
+        (0..5).for_each(|_| world.tick());
+        world.groups().remove(0)
+    });
+    assert_eq!(offered.members, before.members);
+    let all = BTreeSet::from_iter(offered.drives().map(|it| it.0 as usize / 256));
+    assert!(all.is_superset(&servers) && all.len() >= servers.len() + 2, "{offered:?}");
+    assert!(dropped.counted().eq(counted) && dropped.standbys == offered.standbys);
+
+    world.servers.iter_mut().for_each(|server| server.up = true);
+    world.run(20);
+    assert_well_placed(&world, 5);
 }
 
 /// These stand-in servers never name one.

@@ -1,6 +1,7 @@
 //! Carries messages between the managers, etcd and the servers, in steps of virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
@@ -42,6 +43,8 @@ pub struct ManagerNode {
     pub is_walled_off: bool,
     /// The other managers get no testimony from it.
     pub is_mute: bool,
+    /// If set, all that it hears from servers, etcd and the other managers is added.
+    pub transcript: Option<Vec<String>>,
 }
 
 pub struct World {
@@ -54,6 +57,8 @@ pub struct World {
     pub to_lanes: Vec<(LaneId, FromManager)>,
     /// The managers that have answered a ping.
     pub pongs: BTreeSet<usize>,
+    /// The servers from this one on do not hear the others, and the last manager does not hear the others.
+    pub wall: Option<usize>,
     responses: BTreeMap<u64, Result<Response, api::Error>>,
     ticks: usize,
     calls: u64,
@@ -78,7 +83,22 @@ impl ManagerNode {
             deaf_to: BTreeSet::new(),
             is_walled_off: false,
             is_mute: false,
+            transcript: None,
         }
+    }
+
+    fn record(&mut self, now: Time, input: impl Debug) {
+        self.transcript.iter_mut().for_each(|it| it.push(format!("{now:?} {input:?}")));
+    }
+
+    fn hear(&mut self, now: Time, from: Endpoint, message: Message) {
+        self.record(now, (from, &message));
+        self.core.handle_message(now, from, message);
+    }
+
+    fn hear_etcd(&mut self, now: Time, event: Event) {
+        self.record(now, &event);
+        self.core.handle_etcd(now, event);
     }
 
     fn exchange(&mut self, now: Time, etcd: &mut Etcd) {
@@ -102,14 +122,15 @@ impl ManagerNode {
                     if lost { Event::Failed { id } } else { Event::Done { id, revision } }
                 }
             };
-            self.core.handle_etcd(now, event);
+            self.hear_etcd(now, event);
         }
         let flowing = !self.watch_stalled && !self.cut_from_etcd;
         while let Some(watched) =
             self.watched.as_mut().filter(|at| flowing && **at < etcd.revision())
         {
             *watched += 1;
-            self.core.handle_etcd(now, etcd.change(*watched));
+            let change = etcd.change(*watched);
+            self.hear_etcd(now, change);
         }
     }
 }
@@ -126,6 +147,7 @@ impl World {
             catalogs: Catalogs::default(),
             to_lanes: Vec::new(),
             pongs: BTreeSet::new(),
+            wall: None,
             responses: BTreeMap::new(),
             ticks: 0,
             calls: 0,
@@ -152,19 +174,22 @@ impl World {
     pub fn tick(&mut self) {
         self.now = self.now + TICK;
         self.ticks += 1;
-        let working: BTreeSet<_> = self.servers.iter().flat_map(Server::working).collect();
+        let (near, far) = self.servers.split_at(self.wall.unwrap_or(0));
+        let sides = [near, far].map(|it| BTreeSet::from_iter(it.iter().flat_map(Server::working)));
         for index in 0..self.servers.len() {
+            let working = &sides[usize::from(Some(index) >= self.wall)];
             let (server, phase) = (&mut self.servers[index], self.ticks + index);
             if !server.up || self.script.nobody_reports || !phase.is_multiple_of(50) {
                 continue;
             }
             let from = Endpoint::Shard(server.id);
-            let report = ToManager::Report(server.report(&working, &self.script));
-            let (requests, nodes) = (server.requests(&working, &self.script), self.managers.len());
+            let report = ToManager::Report(server.report(working, &self.script));
+            let (requests, nodes) = (server.requests(working, &self.script), self.managers.len());
             for (number, node) in self.managers.iter_mut().enumerate() {
                 let asked = requests.iter().filter(|_| (phase / 50 + index) % nodes == number);
-                for message in asked.chain([&report]).filter(|_| !node.deaf_to.contains(&index)) {
-                    node.core.handle_message(self.now, from, Message::ToManager(message.clone()));
+                let is_heard = !node.deaf_to.contains(&index);
+                for message in asked.chain([&report]).filter(|_| is_heard) {
+                    node.hear(self.now, from, Message::ToManager(message.clone()));
                 }
             }
         }
@@ -183,16 +208,17 @@ impl World {
     }
 
     fn deliver(&mut self, number: usize) {
-        let ManagerNode { core, deaf_to, is_walled_off, .. } = &mut self.managers[number];
-        self.responses.extend(std::iter::from_fn(|| core.poll_response()));
-        while let Some(outgoing) = core.poll_message() {
+        let node = &mut self.managers[number];
+        self.responses.extend(std::iter::from_fn(|| node.core.poll_response()));
+        while let Some(outgoing) = node.core.poll_message() {
             let server = self
                 .servers
                 .iter_mut()
                 .enumerate()
                 .find(|it| Endpoint::Shard(it.1.id) == outgoing.to);
-            let server =
-                server.filter(|it| !(*is_walled_off && deaf_to.contains(&it.0))).map(|it| it.1);
+            let server = server
+                .filter(|it| !(node.is_walled_off && node.deaf_to.contains(&it.0)))
+                .map(|it| it.1);
             match (outgoing.to, server.filter(|server| server.up), outgoing.message) {
                 (_, _, Message::Pong { .. }) => drop(self.pongs.insert(number)),
                 (Endpoint::Lane(lane), _, Message::FromManager(m)) => self.to_lanes.push((lane, m)),
@@ -201,11 +227,11 @@ impl World {
                     server.note_sender(number, &message);
                     let saved = self.catalogs.hear(server, &message);
                     for answer in saved.into_iter().chain(server.hear(message)) {
-                        core.handle_message(self.now, from, Message::ToManager(answer));
+                        node.hear(self.now, from, Message::ToManager(answer));
                     }
                 }
                 (from, Some(_), Message::Ping { sent }) => {
-                    core.handle_message(self.now, from, Message::Pong { sent });
+                    node.hear(self.now, from, Message::Pong { sent });
                 }
                 _ => {}
             }
@@ -224,14 +250,18 @@ impl World {
         for from in 0..self.managers.len() {
             let node = &self.managers[from];
             let Some(testimony) = node.core.testimony().filter(|_| !node.is_mute) else { continue };
-            for node in &mut self.managers {
+            for (to, node) in self.managers.iter_mut().enumerate() {
+                if self.wall.is_some() && (from == 2) != (to == 2) {
+                    continue;
+                }
+                node.record(self.now, (from, testimony));
                 node.core.handle_testimony(self.now, from, self.now, testimony);
             }
         }
     }
 
     pub fn tell(&mut self, manager: usize, from: Endpoint, message: ToManager) {
-        self.managers[manager].core.handle_message(self.now, from, Message::ToManager(message));
+        self.managers[manager].hear(self.now, from, Message::ToManager(message));
     }
 
     pub fn ask(&mut self, manager: usize, request: Request) -> u64 {

@@ -5,11 +5,12 @@
 //! docs/design/old-maps.md has the argument.
 //!
 //! Invariant: a drop counts as endorsed only once most managers have sent it, or one has said that a read
-//! quorum of drives has noted it.
+//! quorum of drives has noted it. A manager counts only if that very process has outlived this shard's last
+//! report without the drop. Otherwise it could have restarted, and be testifying on the strength of that report.
 
 use std::collections::BTreeMap;
 
-use holdfast_block::GroupId;
+use holdfast_block::{GroupId, Time};
 use holdfast_map::{Dropped, ManagerId, ShardId};
 use holdfast_wire::control::Orders;
 
@@ -17,11 +18,29 @@ pub struct Endorsements {
     managers: usize,
     /// Each manager's last word, and whether it spoke for a read quorum too.
     sent: BTreeMap<(GroupId, ManagerId), (Dropped, bool)>,
+    /// When the last ping was sent that each has answered on its present connection.
+    answered: BTreeMap<ManagerId, Time>,
+    /// When the last report was written. A ping goes with each.
+    pub reported: Option<Time>,
 }
 
 impl Endorsements {
     pub fn new(managers: usize) -> Self {
-        Self { managers, sent: BTreeMap::new() }
+        Self { managers, sent: BTreeMap::new(), answered: BTreeMap::new(), reported: None }
+    }
+
+    /// Gives the groups that it may be news for.
+    pub fn handle_pong(&mut self, from: ManagerId, sent: Time) -> Vec<GroupId> {
+        let answered = self.answered.get(&from).copied();
+        self.answered.insert(from, answered.map_or(sent, |it| it.max(sent)));
+        let words = self.sent.keys().filter(|key| key.1 == from && answered < self.reported);
+        words.map(|key| key.0).collect()
+    }
+
+    /// The next connection may be to another process. What the drives have noted stays true.
+    pub fn handle_down(&mut self, manager: ManagerId) {
+        self.answered.remove(&manager);
+        self.sent.retain(|key, &mut (_, is_noted)| key.1 != manager || is_noted);
     }
 
     /// The orders need not be obeyed. Those of the second manager are often older than a drive's map.
@@ -42,9 +61,12 @@ impl Endorsements {
         news
     }
 
-    pub fn has(&self, group: GroupId, dropped: Dropped) -> bool {
+    /// Every report after that of `reported` must show the drop.
+    pub fn has(&self, group: GroupId, dropped: Dropped, reported: Option<Time>) -> bool {
         let words = self.sent.range((group, ManagerId(0))..=(group, ManagerId(u16::MAX)));
-        let mut words = words.map(|it| it.1).filter(|it| it.0 == dropped);
-        2 * words.clone().count() > self.managers || words.any(|it| it.1)
+        let mut words = words.filter(|(_, word)| word.0 == dropped);
+        let has_outlived = |manager| self.answered.get(&manager).copied() >= reported;
+        2 * words.clone().filter(|(key, _)| has_outlived(key.1)).count() > self.managers
+            || words.any(|(_, word)| word.1)
     }
 }

@@ -82,6 +82,7 @@ impl Managers {
 
     pub fn report(&mut self, shared: &mut Shared, rack: RackId, report: Report) {
         (self.reported, shared.post.has_news) = (Some(shared.now), false);
+        shared.endorsements.reported = self.reported;
         self.ping(shared);
         self.to_all(shared, &Message::ToManager(ToManager::Report(report)));
         if let Some(lateness) = shared.timings.take_report(rack) {

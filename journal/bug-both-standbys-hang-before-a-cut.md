@@ -20,9 +20,12 @@ A drive is offered if it was heard in the last three seconds, even if its connec
 - Treating every drop without a witness like this. We built that first. It also held up the drop of a copy in maintenance, for which managers find a witness beforehand, and fifteen of the managers' tests failed,
   whose servers never name one.
 
-**The cost.** When a copy fails with both standbys, guests wait for one more change of the record and one more round of peering. That takes up to 450 ms if none of the new standbys answers either. The wire has one more request.
+**The cost.** When a copy fails with both standbys, guests wait for one more change of the record and one more round of peering. That takes up to 450 ms if none of the new standbys answers either. If the manager that is asked has died too, each of the two proposals waits 100 ms for its repeat. The wire has one more request.
 
 **What is left.** A group whose six standbys all fail to answer goes on from two drives, as one with no fourth drive does, since L2 allows guests only a pause.
 
 **Tests.** The story `standbys-hang-before-a-cut` failed in 5 runs of 5 before, and in 0 of 3 after. `a_fourth_drive_becomes_the_witness_if_both_standbys_stop` plays it in the simulator, with drives that hang and with servers that lose
 power. The planted bugs are `unwitnessed-drop-is-accepted-at-once` and `lost-connections-leave-nobody-to-offer`.
+
+**The review** tried, by reading, to make the offer and the trimming of standbys undo each other, and to have the offer forget an earlier drop. Both held. It found that each offer looked at every drive, which
+would have taken seconds when a full fleet lost a rack. A manager now looks at 128.

@@ -21,3 +21,7 @@ the primary needs the third manager's, or the drives'. No format changed.
 
 **Tests.** `reports_that_arrive_after_a_managers_restart_do_not_release_a_survivor` and `the_word_of_a_manager_counts_only_if_it_has_outlived_the_last_report`. The planted bugs are `late-report-counts-as-fresh`,
 `reports-are-never-dated`, `late-endorsement-counts` and `endorsement-outlives-its-connection`. The model of splits has no delays, so the rule is not in it. We have not played this on real processes.
+
+The new rule hid the planted bug `doubted-reports-release-a-survivor`, so the rivals in its test now answer a ping first.
+
+**The review** read it for a word that outlives its connection, a peering that begins before the drive has the fork's version, and a report from before the receiver's own start. All three held.

@@ -23,6 +23,8 @@ use crate::{COPIES, Config};
 const STANDBYS: usize = 2;
 /// Guests wait while these are tried. If none will do, the primary is probably the one that is cut off.
 const MOST_OFFERED: usize = 6;
+/// They are chosen among this many drives, since a rack's loss can bring thousands of such proposals.
+const MOST_LOOKED_AT: usize = 128;
 /// A copyset's witness takes a third of a drive's writes, so of this many drives, the one that stands by
 /// for the fewest groups is named.
 const CHOICES_FOR_A_COPYSET: usize = 8;
@@ -143,7 +145,9 @@ pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option
             && may_answer(drive)
             && !view.is_left_alone(group.id, drive)
     };
-    let mut untried = Vec::from_iter(view.map.drives.keys().copied().filter(is_untried));
+    let (drives, lot) = (&view.map.drives, DriveId(shuffle(group.id.0.into(), 0)));
+    let sample = drives.range(lot..).chain(drives.range(..lot)).take(MOST_LOOKED_AT);
+    let mut untried = Vec::from_iter(sample.map(|(&drive, _)| drive).filter(is_untried));
     let is_apart = |&drive: &DriveId| fit(view, group, drive) != Fit::SameServer;
     if untried.iter().any(is_apart) {
         untried.retain(is_apart);

@@ -6,6 +6,7 @@ use holdfast_block::DriveId;
 use holdfast_manager::api::{MapRebuildState, Request};
 use holdfast_map::{Endpoint, GroupRecord, Member, Proposal, RackId};
 use holdfast_wire::control::{CopyState, LeaseRequest, Stall, ToManager};
+use holdfast_wire::{Message, Node};
 
 use crate::announcements::{gone_on_alone, with_survivors_that_go_on};
 use crate::etcd::Etcd;
@@ -128,8 +129,12 @@ fn the_reports_that_end_a_split_do_not_release_a_survivor() {
     world.managers[1] = ManagerNode::new(world.now);
     world.run(20);
     for it in 4..6 {
-        let report = world.servers[it].report(&Default::default(), &world.script);
-        world.tell(0, Endpoint::Shard(world.servers[it].id), ToManager::Report(report));
+        let from = Endpoint::Shard(world.servers[it].id);
+        let report =
+            ToManager::Report(world.servers[it].report(&Default::default(), &world.script));
+        world.tell(0, from, report.clone());
+        world.managers[0].core.handle_message(world.now, from, Message::Pong { sent: world.now.0 });
+        world.tell(0, from, report);
     }
     for it in world.groups().into_iter().filter(|it| it.unannounced) {
         let GroupRecord { id: group, config, primary, .. } = it;

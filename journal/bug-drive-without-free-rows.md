@@ -28,5 +28,8 @@ tail's entries in the index, about nine times their size, and that covers the ol
 One more fills a drive of 64 MiB with 100,000 unsettled trims, the changes that bring the least room with them, and then settles them all at once. Over a third of the drive was still free at the worst moment.
 On the smallest drive, of 4 MiB, folding that many runs out of blocks. So it does without any tail, if 4,791 trims are submitted before one is saved. Credits allow such a drive a few dozen.
 
+**Rerun.** The simulator seldom fills the rows, so we also built it with every tail spilled. None of 800 seeds failed, 200 each of `cuts`, `full`, `mixed` and `tails`, and the store's tests of power cuts passed too.
+No run on real processes has needed the spill.
+
 **The cost.** Drive format 10. While tails do not fit, each checkpoint writes them whole, twice, and a start reads them one block at a time. The rows no longer bound the memory of all tails together.
 Each is still bounded.

@@ -31,5 +31,7 @@ On the smallest drive, of 4 MiB, folding that many runs out of blocks. So it doe
 **Rerun.** The simulator seldom fills the rows, so we also built it with every tail spilled. None of 800 seeds failed, 200 each of `cuts`, `full`, `mixed` and `tails`, and the store's tests of power cuts passed too.
 No run on real processes has needed the spill.
 
+**The review**, by reading, looked at when the old spill is freed, the order of its writes and barriers, the room that it takes, and recovery. It found no fault, and found the changed tests as strict as before.
+
 **The cost.** Drive format 10. While tails do not fit, each checkpoint writes them whole, twice, and a start reads them one block at a time. The rows no longer bound the memory of all tails together.
 Each is still bounded.

@@ -46,7 +46,7 @@ If those exceed the room that it has, reserve included, the group waits until a 
 **The fix.** It now also saves it after every 1,024 blocks. `what_is_settled_is_saved_every_thousand_blocks…` catches `settled-is-saved-only-by-the-clock`.
 That also keeps a sync's tail below the 4,096 changes at which a store settles unasked.
 
-**The cost.** One or two more records of metadata for every 4 MiB, which ride with a write and need no barrier. It was not timed.
+**The cost.** One or two more records of metadata for every 4 MiB, which ride with a write and need no barrier. It was not timed. A review by reading found no fault.
 
 **What is left.** Those 4 MiB, and the 5 MiB that credits allow a group to have in flight. The latter may really be unsaved, so making them final when room runs out would bring back the lost block.
 Syncs may use about three quarters of a drive's reserve, which is enough for one such group in each 2 GiB of the drive, and for about twenty at most. So it takes a tiny drive, a reserve that is already used up,

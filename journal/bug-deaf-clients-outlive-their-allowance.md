@@ -9,3 +9,5 @@
 **Tests.** `deaf_clients_of_past_attachments_do_not_add_up` catches the planted bug `ended-clients-keep-their-replies`.
 
 **The cost.** Such a client sees its connection close, where it would have got errors. Each turn of a lane adds up what its ended clients hold, and there are usually none. No format changed.
+
+**The review** found nothing. Its story `deaf-clients-lose-their-disks` also deletes volumes, and leaves writes half sent. The gateway used 1,328 MiB before the fix, and stayed under 1 GiB in 3 runs of 3 after it. The bound is for each lane.

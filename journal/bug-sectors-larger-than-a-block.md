@@ -19,3 +19,5 @@ write that was under way, and the three copies lay out their writes alike.
 A file on NFS, FUSE or ZFS is still taken, because the kernel does not say what lies beneath it. So is one on Btrfs if the server cannot see that device in `/dev`.
 
 **The original script** said kept in 2 runs of 2.
+
+**The review** of the fix for Btrfs tried a bind mount of a subvolume with a space in its path, and removing the device that had been mounted. Each was judged rightly.

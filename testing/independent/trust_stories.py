@@ -23,6 +23,7 @@ from faults import (
     story,
     story_alone,
 )
+from host import Process
 from nbd_client import Connection
 from ownership_stories import boot_after, finish, new_machine
 from record import BLOCK
@@ -294,6 +295,23 @@ def deaf_client(w):
         time.sleep(20)
         w.expect_service("beside a client that reads no replies")
         connections.close()
+
+
+@story_alone(light_load=True, set=["gateway.lanes=1"])
+def deaf_clients_lose_their_disks(w):
+    """Volume after volume is taken from clients that read no replies, or never finish a write. Memory must stay bounded."""
+    with ExitStack() as connections:
+        for _ in range(10):
+            w.new_volume(name := w.new_name("deaf"), 32 * MIB, w.host)
+            process, reads = Process(w.host, name, "qemu"), w.chance()
+            connections.callback(process.end)
+            for _ in range(7):
+                client = connections.enter_context(Connection(process.dial(f"{name}.sock"), name))
+                client.send(0, "read", 0, 32 * MIB) if reads else client.send(0, "write", 0, 32 * MIB, data=b"x" * 31 * MIB)
+            time.sleep(1)
+            w.cluster.must("volume", w.random.choice(["detach", "delete"]), name, "--force")
+            w.cluster.run("volume", "delete", name)
+        w.expect_service("beside clients that have lost their disks")
 
 
 @story

@@ -11,7 +11,8 @@ both were among the hung drives. A fourth drive was fit, but managers replaced s
 **The fix.** Such a proposal now says that it has found no witness. A manager that knows of other drives does not accept it, but makes up to four of them standbys too. The group asks those, and proposes
 again. When there is nobody left to add, the drop is accepted as before. Managers have always changed standbys at any time, so nothing that protects data has changed.
 
-A drive is offered if it was heard in the last three seconds, even if its connection has just been lost. In the story the managers are paused, and find the proposal only after every server has died.
+A drive is offered if it was up in the last three seconds, even if it has just hung or lost its connection. In the stories the managers are paused, and find the proposal only after every server has died.
+We first left out drives that were reported as hung, and seed 41001 of `cut-offs-in-turn`, in which four servers of six hang, still needed an operator.
 
 **What was rejected.**
 - Holding the drop back only when the manager knows that both standbys are down. A report shows that up to three seconds late.
@@ -22,7 +23,8 @@ A drive is offered if it was heard in the last three seconds, even if its connec
 
 **The cost.** When a copy fails with both standbys, guests wait for one more change of the record and one more round of peering. That takes up to 450 ms if none of the new standbys answers either. If the manager that is asked has died too, each of the two proposals waits 100 ms for its repeat. The wire has one more request.
 
-**What is left.** A group whose six standbys all fail to answer goes on from two drives, as one with no fourth drive does, since L2 allows guests only a pause.
+**What is left.** If no other drive works, or none of six standbys answers, the group goes on from two drives, as it does in a cluster of three. If the power then goes and one of the two does not return, the other
+[needs `trust-survivor`](../docs/limits.md#only-one-copy-is-left-after-a-restart), as qualification Q10 allows. It cannot be told from an old image of itself (D2), and refusing to serve from two drives would break L2 and L4.
 
 **Tests.** The story `standbys-hang-before-a-cut` failed in 5 runs of 5 before, and in 0 of 3 after. `a_fourth_drive_becomes_the_witness_if_both_standbys_stop` plays it in the simulator, with drives that hang and with servers that lose
 power. The planted bugs are `unwitnessed-drop-is-accepted-at-once` and `lost-connections-leave-nobody-to-offer`.

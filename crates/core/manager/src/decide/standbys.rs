@@ -133,10 +133,10 @@ impl<'a> Candidates<'a> {
 /// are too old to show which of them have just stopped, so the primary finds out, and proposes again.
 pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option<GroupRecord> {
     let room = MOST_OFFERED.saturating_sub(group.standbys.len());
-    // A proposal can outlive its author, and then every connection has just been lost.
+    // A proposal can outlive its author, and the power of every other drive. It is then better not accepted.
     let may_answer = |drive| match view.condition(drive) {
         DriveCondition::Up => !is_full(view, drive),
-        DriveCondition::Silent => view.absent_for(drive) < REPORT_LIFE,
+        DriveCondition::Silent | DriveCondition::Hung => view.absent_for(drive) < REPORT_LIFE,
         _ => false,
     };
     let is_untried = |&drive: &DriveId| {

@@ -15,4 +15,5 @@ Someone who had neither written nor reviewed them read the changes to the manage
 - A manager that has just started sends no purge that is in doubt, and no gap that is too wide. Whoever saves the delete has it noted, so the purge is not held up for ever.
 - A destination that waits to be announced always makes the move that announces it. One that has been announced is not held again when it reconnects.
 
-**What was not tried.** Nothing here was played on real processes. The model of splits still has three drives and three managers.
+**What was not tried.** Nothing here was played on real processes. The model of splits then had three drives and three managers.
+It has since been checked with four copies, and with two and four managers. It still has one change on each side, and so no promoted witness.

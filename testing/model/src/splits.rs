@@ -2,8 +2,8 @@
 //!
 //! Invariant: the group serves with changed members under at most one of the two maps.
 //!
-//! The maps begin alike, and each changes the group once. If two copies are kept, that is an ordinary
-//! failover, and waits only to be endorsed. If one is, with or without a standby, it is a lone survivor.
+//! The maps begin alike, and each changes the group once. If one drive is dropped and two copies are kept,
+//! that is an ordinary failover, and waits only to be endorsed. Any other change is announced, as a lone survivor's is.
 //! Whoever has heard of one side's change follows only that side, but a manager forgets this when it
 //! restarts. [`quorums`](crate::quorums) has the other drives, of which this keeps only which sides they
 //! have given a quorum.
@@ -12,8 +12,9 @@ use stateright::{Model, Property};
 
 use crate::Verdict;
 
-const DRIVES: usize = 3;
-const MANAGERS: usize = 3;
+/// The most of each. A group has four copies in the middle of a move.
+const DRIVES: usize = 4;
+const MANAGERS: usize = 4;
 
 /// One bit for each drive.
 type Set = u8;
@@ -24,12 +25,14 @@ pub enum Rule {
     FailoverIsEndorsed,
     /// A write quorum will not do in the place of that read quorum.
     EndorsedByAReadQuorum,
-    /// To leave two silent copies behind, a survivor needs the testimony of most managers.
+    /// To leave two silent copies behind, a survivor needs the testimony of half of the managers.
     ManagersTestify,
     /// None of those may have restarted since the two drives were heard.
     NoneHasRestarted,
     /// To leave less behind, it needs a read quorum or most managers.
     BreakTies,
+    /// It needs that to leave two behind as well, since two of four could do the same.
+    PairsBreakTies,
     /// Managers are asked after the announcement.
     TestifyAfterAnnouncing,
 }
@@ -39,6 +42,8 @@ pub struct Splits {
     pub without: Option<Rule>,
     /// Whether only one side can have a write quorum, as with a fixed casting vote.
     pub has_no_ties: bool,
+    pub managers: usize,
+    pub has_four_copies: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -91,7 +96,8 @@ impl State {
             if side.may_serve {
                 (side.testified, side.endorsed) = (0, 0);
             }
-            if side.may_serve || self.copies != 0b111 || side.kept.count_ones() > 1 {
+            if side.may_serve || self.copies == 0b011 || (self.copies & !side.kept).count_ones() < 2
+            {
                 side.forgetful = 0;
             }
         }
@@ -112,7 +118,8 @@ impl Splits {
         let is_free = |it: Option<usize>| (it != Some(1 - on)).then_some(());
         let noted = before.following(on);
         let side = &mut state.sides[on];
-        let is_failover = (side.kept & before.copies).count_ones() > 1;
+        let is_failover = (side.kept & before.copies).count_ones() > 1
+            && (before.awaited & !side.kept).count_ones() == 1;
         if !matches!(step, Step::Change { .. } | Step::Restart { .. }) {
             (side.kept != 0).then_some(())?;
         }
@@ -164,24 +171,25 @@ impl Splits {
                 side.has_read_quorum |= needs_more;
             }
             Step::Release if is_failover => {
-                side.may_serve |= 2 * side.endorsed.count_ones() as usize > MANAGERS
+                side.may_serve |= 2 * side.endorsed.count_ones() as usize > self.managers
                     || side.has_read_quorum
                     || (side.has_write_quorum && !self.obeys(Rule::EndorsedByAReadQuorum))
                     || !self.obeys(Rule::FailoverIsEndorsed);
             }
             Step::Release => {
                 let silent = before.awaited & !side.kept & !noted;
-                let testimonies = side.testified.count_ones() as usize;
+                let has_a_majority = side.has_read_quorum
+                    || 2 * side.testified.count_ones() as usize > self.managers;
+                let forgetful = if self.obeys(Rule::NoneHasRestarted) { side.forgetful } else { 0 };
+                let half_remember =
+                    2 * (side.testified & !forgetful).count_ones() as usize >= self.managers;
                 let is_safe = match (silent & before.copies).count_ones() {
                     _ if silent == 0 => true,
-                    0 | 1 => {
-                        side.has_read_quorum
-                            || 2 * testimonies > MANAGERS
-                            || !self.obeys(Rule::BreakTies)
+                    0 | 1 => has_a_majority || !self.obeys(Rule::BreakTies),
+                    _ => {
+                        (half_remember || !self.obeys(Rule::ManagersTestify))
+                            && (has_a_majority || !self.obeys(Rule::PairsBreakTies))
                     }
-                    _ if !self.obeys(Rule::ManagersTestify) => true,
-                    _ if !self.obeys(Rule::NoneHasRestarted) => 2 * testimonies > MANAGERS,
-                    _ => 2 * (side.testified & !side.forgetful).count_ones() as usize > MANAGERS,
                 };
                 side.may_serve |= side.has_write_quorum && is_safe;
             }
@@ -196,23 +204,33 @@ impl Model for Splits {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let shapes = [(0b111, 0b111), (0b111, 0b011), (0b011, 0b011)];
-        shapes.map(|(awaited, copies)| State { awaited, copies, ..State::default() }).into()
+        let shapes: &[_] = match self.has_four_copies {
+            true => &[(0b1111, 0b1111)],
+            false => &[(0b111, 0b111), (0b111, 0b011), (0b011, 0b011)],
+        };
+        shapes
+            .iter()
+            .map(|&(awaited, copies)| State { awaited, copies, ..State::default() })
+            .collect()
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<(usize, Step)>) {
         use Step::*;
         let mut steps = vec![Release, Serve];
         steps.extend([false, true].map(|to_a_read_quorum| Announce { to_a_read_quorum }));
-        for manager in 0..MANAGERS {
+        for manager in 0..self.managers {
             steps.extend([Follow { manager }, Restart { manager }]);
             steps.extend([Testify { manager }, Endorse { manager }]);
         }
-        steps.extend((0..DRIVES).map(|drive| Note { drive }));
+        steps.extend((0..3 + usize::from(self.has_four_copies)).map(|drive| Note { drive }));
         // Any other changes are these under other names.
-        actions.extend([0b001, 0b011].map(|kept| (0, Change { manager: 0, kept })));
+        let (first, second): (&[_], &[_]) = match self.has_four_copies {
+            true => (&[0b0001, 0b0011, 0b0111], &[0b1000, 0b1100]),
+            false => (&[0b001, 0b011], &[0b010, 0b110]),
+        };
+        actions.extend(first.iter().map(|&kept| (0, Change { manager: 0, kept })));
         for manager in 0..2 {
-            actions.extend([0b010, 0b110].map(|kept| (1, Change { manager, kept })));
+            actions.extend(second.iter().map(|&kept| (1, Change { manager, kept })));
         }
         actions.extend(steps.into_iter().flat_map(|step| [(0, step), (1, step)]));
     }
@@ -231,17 +249,20 @@ impl Model for Splits {
             }),
             Property::sometimes(
                 "a survivor goes on without two and a manager",
-                |_, state: &State| {
+                |model: &Self, state: &State| {
                     let Side { kept, has_served, .. } = state.sides[0];
                     has_served
-                        && (kept, state.managers[2]) == (0b001, None)
-                        && state.copies == 0b111
-                        && state.drives[1..] == [None; 2]
+                        && (kept, state.managers[model.managers - 1]) == (0b001, None)
+                        && state.copies != 0b011
+                        && state.drives[1..] == [None; DRIVES - 1]
                 },
             ),
             Property::sometimes("one manager makes a failover", |_, state: &State| {
                 let Side { kept, has_served, .. } = state.sides[0];
-                has_served && kept == 0b011 && state.managers[1..] == [None; 2]
+                has_served
+                    && kept == state.copies >> 1
+                    && kept != 0b001
+                    && state.managers[1..] == [None; MANAGERS - 1]
             }),
         ]
     }

@@ -3,7 +3,12 @@
 use holdfast_model::splits::{Rule, Splits};
 
 fn has_one_history(without: Option<Rule>, has_no_ties: bool) -> bool {
-    let verdict = Splits { without, has_no_ties }.check(2);
+    holds(Splits { without, has_no_ties, managers: 3, has_four_copies: false })
+}
+
+fn holds(model: Splits) -> bool {
+    let without = model.without;
+    let verdict = model.check(2);
     println!("without {without:?}: {verdict:?}");
     assert!(without.is_some() || verdict.reached.len() == 2);
     verdict.violation.is_none()
@@ -27,4 +32,18 @@ fn fails_without_any_one_rule() {
 #[test]
 fn breaking_ties_is_not_enough() {
     assert!(!has_one_history(Some(Rule::ManagersTestify), true));
+}
+
+/// Four managers take minutes, and 36 million states. They have been checked once.
+#[test]
+fn holds_with_an_even_number_of_managers_and_with_four_copies() {
+    for (managers, has_four_copies) in [(2, false), (2, true), (3, true)] {
+        assert!(holds(Splits { without: None, has_no_ties: false, managers, has_four_copies }));
+    }
+}
+
+#[test]
+fn half_of_the_managers_cannot_let_two_copies_of_four_go_on() {
+    let without = Some(Rule::PairsBreakTies);
+    assert!(!holds(Splits { without, has_no_ties: false, managers: 2, has_four_copies: true }));
 }

@@ -251,6 +251,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
 - [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
+- [A rebuild was called needless before a running drive had reported](bug-rebuild-is-called-needless-too-soon.md)
 - [Status promised a rebuild that no drive could take](bug-rebuild-is-promised-beside-copies-left-alone.md)
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)

@@ -24,6 +24,8 @@ use crate::mirror::{Refusal, shuffle};
 const SURVEY_LIFE: Duration = Duration::from_secs(5);
 /// How long to wait to learn whether etcd's map is good, and for this manager to load the new one.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Every server and gateway that runs has reported within this.
+const REPORTS_DUE: Duration = Duration::from_millis(1500);
 const CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -42,7 +44,8 @@ pub struct MapRebuilds {
 enum Stage {
     #[default]
     NotBegun,
-    /// The map seems good, but etcd may have been replaced since it last answered.
+    /// The map seems good, but etcd may have been replaced since it last answered, and a drive's
+    /// next report may refute it. Any answer from etcd to a question after `since` settles both.
     Checking {
         since: Time,
     },
@@ -59,6 +62,10 @@ enum Stage {
 }
 
 impl Stage {
+    fn checking(now: Time) -> Self {
+        Self::Checking { since: now + REPORTS_DUE }
+    }
+
     fn not_needed() -> Self {
         let why = "etcd holds a map that the drives have confirmed, so it has every change that was \
                    saved. If a silent drive returns with a later one, `status` will ask for a rebuild";
@@ -127,7 +134,7 @@ impl Manager {
         }
         if !is_under_way {
             self.map_rebuilds.findings = None;
-            self.map_rebuilds.stage = Stage::Checking { since: now };
+            self.map_rebuilds.stage = Stage::checking(now);
         }
         self.advance_map_rebuild(now);
         self.map_rebuilds.describe()
@@ -152,7 +159,7 @@ impl Manager {
         let is_map_good = self.is_map_good(now);
         self.map_rebuilds.stage = match std::mem::take(&mut self.map_rebuilds.stage) {
             Stage::Checking { since } => self.check_map(now, since),
-            Stage::Surveying(_) | Stage::Surveyed { .. } if is_map_good => Stage::not_needed(),
+            Stage::Surveying(_) | Stage::Surveyed { .. } if is_map_good => Stage::checking(now),
             Stage::Surveying(mut survey) => match self.go_on_surveying(now, &mut survey) {
                 Some(recovered) => match self.objection_to(&recovered) {
                     Some(why) => Stage::Ended(State::Refused, why),

@@ -2,6 +2,7 @@
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{MapRebuildState as State, Request, VolumeInfo};
+use holdfast_map::{MapVersion, WriterId};
 
 use crate::intents::assert_waits;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
@@ -73,6 +74,26 @@ fn nor_one_under_a_map_that_has_been_rebuilt_since_its_first_survey() {
             world.tick();
         }
     });
+}
+
+/// The operator has stopped the etcd whose last change has reached one drive. The others confirm the map
+/// that is left, or have done so already, before that drive's next report.
+#[test]
+fn a_rebuild_is_not_called_needless_before_every_running_drive_has_reported() {
+    for has_restarted in [true, false] {
+        let mut world = World::healthy(5, 5, 1);
+        let known = &mut world.servers[4].bays[0].map_versions;
+        *known = known.hearing(Some(MapVersion { revision: 1000, writer: WriterId(7) }));
+        if has_restarted {
+            restart_managers(&mut world);
+        }
+        world.managers[0].deaf_to.insert(4);
+        world.managers[0].core.rebuild_map(world.now, APPLY);
+        (0..99).for_each(|_| world.tick());
+        world.managers[0].deaf_to.clear();
+        world.run(15);
+        assert_eq!(world.managers[0].core.map_rebuild().state, State::Done);
+    }
 }
 
 fn delete(volume: &VolumeInfo) -> Request {

@@ -1,0 +1,28 @@
+# Another etcd could get round a rebuild's embargo
+
+A rebuild of the map [embargoes](bug-rebuild-undoes-the-other-etcds-commands.md) each drive that it reads, so that what the drive has described stays true. There were three ways round that.
+All need a live fork whose other managers hear of no embargo, since they refuse their map as soon as they do.
+
+**How it showed.** By reading, and then with three real shards on simulated drives, for which the test plays both etcds' managers.
+
+| The way round | What the rebuild then undid | The fix |
+|---|---|---|
+| A drive answered before its embargo was durable, lost power, and obeyed the other etcd again. | Any command. | It answers only once the embargo is durable (`replica/src/drive/embargo.rs`). |
+| A primary that the rebuild could not reach saved an entry on followers that had already been read. The entry had been noted before the embargo, so it took effect. | A snapshot, and with it the layer that guests had gone on to. Or votes for drives that only the other etcd had enrolled, after which that side had a quorum without the embargoed drives. | A follower's acknowledgements carry its embargo. The primary takes it, and passes it on when it says that the entry is saved. The manager then refuses its map, and the entry takes no effect. |
+| Such a primary gave an embargoed follower a new route, and the two went on without the third copy. | The failover. The rebuilt map counted the stale copy, and the two current ones ignored its routes. | An embargoed drive takes no route from a peer, unless that comes from the rebuilt map. |
+
+**The cause.** The embargo stopped only managers' orders. But a drive's catalog and its route also change on a peer's word.
+
+**Why that is all.** A rebuild uses three things of a drive: its routes, its catalogs and its fences. It is certain of a group only if the group cannot go on without a drive that has answered. So every later route
+and every later entry must pass such a drive. A fence only follows a change that has been saved, or a delete or a forced detach. Those two take effect first, but their commands cannot say that they are saved. A delete that
+fails in this way may have erased a part of its volume, which then gives errors until the delete is repeated.
+
+**On real processes** we tried six times to reach the third way in the old code, with three servers, and failed. Each time the embargo reached the primary first, by some other group in which its drive was a follower.
+The other two ways were not tried there.
+
+**The cost.** One byte in each acknowledgement, and wire protocol 17. The second survey waits for one barrier on each drive. A failover that is under way when it begins waits for the rebuilt map.
+
+**Tests.** The three in `replica/tests/shard/embargoes.rs` failed before the fix. They catch the planted bugs `embargo-is-answered-before-it-is-saved`, `primary-ignores-a-followers-embargo` and `embargoed-drive-fails-over`.
+
+**The review,** by reading, found no hole. It tried acknowledgements that cross the embargo, rebuilds that overlap or are cut off, and an embargo that arrives after the rebuilt map.
+It asked about full drives: the embargo rewrites a row that a drive has had since it enrolled, which the store never refuses.

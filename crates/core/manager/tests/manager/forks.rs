@@ -1,7 +1,7 @@
 //! What is done under one map harms nothing that has succeeded under another.
 
 use holdfast_block::{GroupId, VolumeId};
-use holdfast_manager::api::{MapRebuildState as State, Request, VolumeInfo};
+use holdfast_manager::api::{MapRebuildState as State, Request, Response, VolumeInfo};
 use holdfast_map::{MapVersion, WriterId};
 
 use crate::intents::assert_waits;
@@ -93,6 +93,23 @@ fn a_rebuild_is_not_called_needless_before_every_running_drive_has_reported() {
         world.managers[0].deaf_to.clear();
         world.run(15);
         assert_eq!(world.managers[0].core.map_rebuild().state, State::Done);
+    }
+}
+
+/// The last manager has an etcd of its own, and has heard no server for a while.
+#[test]
+#[should_panic(expected = "a stale answer")]
+fn known_bug_a_manager_beyond_a_split_shows_a_volume_as_it_was() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    world.run(3);
+    let node = &mut world.managers[2];
+    (node.fork, node.deaf_to, node.is_walled_off) =
+        (Some(world.etcd.clone()), [0, 1, 2].into(), true);
+    world.run(5);
+    world.volume(0, Request::Resize { name: "db".into(), size_bytes: 2 * SIZE });
+    if let Ok(Response::Volume(shown)) = world.call(2, Request::Show { name: "db".into() }) {
+        assert_eq!(shown.size_bytes, 2 * SIZE, "a stale answer");
     }
 }
 

@@ -215,6 +215,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
+- [A manager beyond a split shows volumes as they were](bug-manager-beyond-a-split-shows-old-volumes.md)
 - [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
 - [A manager that had missed a revocation obeyed that credential](bug-manager-misses-a-revocation.md)
 - [A process with the wrong checksum key was let in](bug-wrong-key.md)

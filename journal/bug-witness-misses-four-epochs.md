@@ -34,7 +34,7 @@ to be judged. That is a small part of what its widening would do later, by the s
 
 **The review** found no fault. By reading, an end that is taken from a break is always earlier than the write that it stands in for, and the comparison ends for a deleted volume and spares the new epoch's writes.
 `a_witness_that_compares_its_last_writes…` adds a block that the source never had, and one that it has written since. Neither case has been reached on real processes. We played both there with the planted bugs switched on,
-three times each, and the bugs did not show. A witness widens its delta within seconds, and one that is slowed enough to prevent that is left out for limping.
+seven times in all, and no run got there. A witness widens its delta within seconds, and one that is slowed enough to prevent that is left out for limping.
 
 ## A successor passed over a block in its gap
 

@@ -14,10 +14,12 @@ from faults import (
     comes_true,
     destroy,
     destroy_two_racks,
+    erase_etcd,
     fill,
     find_blocks,
     frozen,
     holders,
+    insist_on_rebuild,
     lose_and_rebuild_map,
     obey_until_served,
     require,
@@ -365,3 +367,42 @@ def cut_off_write_on_a_witness(w):
     w.reached["blocks that only lay beneath a witness's cut-off writes"] += missing
     read_from_old_copy_and_witnesses(w, group.objects)
     require(missing, f"{second} had fetched everything")
+
+
+@story_alone(**ColdGroup.OPTIONS)
+def cut_off_write_and_many_epochs(w):
+    """A copy stays dark with cut-off writes for more epochs than a history remembers. Then the other two are destroyed."""
+    group = ColdGroup(w)
+    dark, *counted = group.copies
+    require(group.cut_off(dark, group.objects), f"no cut-off write is on {dark} alone")
+    for turn in range(1, w.random.randint(6, 9)):
+        group.go_on_without(dark)
+        group.save([turn * BLOCK], BLOCK)
+        w.cut("--servers")
+    group.go_on_without(dark)
+    group.witness(counted, [BLOCK], BLOCK)
+    group.lose(*counted)
+
+
+@story_alone(**ColdGroup.OPTIONS | dict(racks=7))
+def copy_dies_with_both_standbys(w):
+    """A fourth drive must then become the witness. For the other two copies are destroyed, perhaps after the map was lost."""
+    cluster, group = w.cluster, ColdGroup(w)
+    out, *counted = group.copies
+    w.cut(out)
+    first = group.witness(counted, [0], BLOCK)
+    with frozen(w, first):
+        second = group.witness(counted, [0], BLOCK)
+    cluster.start()
+    cluster.wait_healthy()
+    time.sleep(3)
+    w.cut(out, first, second)
+    w.reached["fourth drives that became the witness"] += group.witness(counted, group.objects[::2]) not in (first, second)
+    if w.chance():
+        w.cut("--servers")
+        cluster.start(first, second)
+        erase_etcd(w)
+        start_all_but(w, out)
+        insist_on_rebuild(w)
+        group.witness(counted, [BLOCK], BLOCK)
+    group.lose(*counted)

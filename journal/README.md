@@ -143,6 +143,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
+- [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
 - [A volume stayed behind its guest, if the source ended while its gateway was down](bug-volume-stays-behind-its-guest.md)

@@ -14,13 +14,7 @@ Nothing waited for that move, and a visitor that was present already did not mak
 
 **What we decided against.** To record writers for every visitor does not help, since the dates are equal. To refuse a destination that shares a writer's date would fail everybody who gets both addresses before starting the source.
 
-## What is left
-
-If it is the owner that cannot reach the managers, it dates the second guest by old news, and cannot have its write recorded. The first goes on if the owner had not heard of it, or if the volume is then forced across.
-`known_bug_a_writer_that_the_managers_never_hear_of_overtakes_nobody` shows the latter. Such an owner need not even know that there is a destination. So it would have to hold back every new guest's first write until a manager
-had answered, and promise L6 says that attached volumes work without managers. To keep both promises, the groups would have to store who has written, and a new owner ask them all. We have not built that.
-
-A host that the guest has just left says `Present` only once it has been invited again. So a destination that is started there without an invitation, against the guide, is not held back.
+That left an owner that cannot reach the managers, and a destination on a host that is not invited. [Both are fixed](bug-unheard-writer-overtakes-nobody.md).
 
 **Tests.** `migration::a_destination_does_not_start_until_the_managers_have_heard_of_it` uses real QEMUs over both frontends. `identity::every_destination_moves_the_date_on…` catches `destination-greeted-unannounced`
 and `second-destination-undated`.

@@ -17,7 +17,7 @@ In the manager: visits, attachments, tenures, snapshots, clones and grants.
 | A read that the last owner had left unanswered was put behind a later write of the same bytes, once the volume had come. That broke promise G5. Such reads now go first (`handover-reorders-a-read`). | Wrong answer |
 | [A volume stayed behind its guest](bug-volume-stays-behind-its-guest.md) | Stall |
 
-Two more are now known issues: [a writer that the managers never hear of](bug-destination-is-not-announced.md#what-is-left), and
+It found two more. [A writer that the managers never hear of](bug-unheard-writer-overtakes-nobody.md) has been fixed since. The other is a known issue:
 [a destination that has the volume before its guest](bug-destination-starts-before-its-source.md#a-destination-that-has-the-volume-before-its-guest).
 
 **What held.** These were only read, and not tried.

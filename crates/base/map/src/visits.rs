@@ -27,6 +27,8 @@ pub struct Visits {
     /// A guest that opened the volume at this [date](Self::date) has written to it. So any that opened it
     /// earlier, and has yet to be given it, is out of date.
     pub newest_writer: u64,
+    /// The latest [date](Self::date) that the owner is known to have heard of.
+    pub heard: u64,
     /// The latest invitation was the owner's own, so it still holds if the volume now moves away.
     pub is_owner_invited: bool,
     /// As [`Visitor::offered_since`], for the owner.
@@ -118,6 +120,8 @@ pub enum Move {
         since: u64,
         extensions: u32,
     },
+    /// The owner has heard of the present date, and so of every visitor that has a guest.
+    Heard,
 }
 
 impl Visits {
@@ -131,8 +135,20 @@ impl Visits {
     /// A destination on this gateway's host is out of date if it opened the volume before this date.
     /// While the host had no part in the volume, nobody noted for its sake who wrote.
     pub fn least_date(&self, gateway: GatewayId) -> u64 {
-        let offered_since = self.visitor(gateway).map_or(self.offered_since, |it| it.offered_since);
-        self.newest_writer.max(offered_since)
+        self.newest_writer.max(self.offered_by_since(gateway))
+    }
+
+    pub fn offered_by_since(&self, gateway: GatewayId) -> u64 {
+        self.visitor(gateway).map_or(self.offered_since, |it| it.offered_since)
+    }
+
+    pub fn is_any_present(&self) -> bool {
+        self.visitors.iter().any(|it| it.is_present)
+    }
+
+    /// Whether the owner would give a new guest today's date, or a later one.
+    pub fn is_heard(&self) -> bool {
+        self.heard >= self.date()
     }
 
     pub fn visitor(&self, gateway: GatewayId) -> Option<&Visitor> {

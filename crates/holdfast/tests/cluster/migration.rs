@@ -102,6 +102,10 @@ struct Shell {
 impl Shell {
     fn start(cluster: &Cluster, gateway: usize, more: &str) -> Result<Self> {
         let disk = cluster.run(&format!("volume qemu-args disk --gateway gateway{gateway}"))?;
+        Self::start_with(&disk, more)
+    }
+
+    fn start_with(disk: &str, more: &str) -> Result<Self> {
         let folder = tempfile::tempdir_in("/tmp")?;
         let path = folder.path().join("monitor");
         // As a user of its own, so that other tests' destinations cast no doubt on its port.
@@ -258,6 +262,85 @@ fn a_destination_does_not_start_until_the_managers_have_heard_of_it() -> Result<
         cluster.start(&managers)?;
         drop(starting.join().expect("it does not panic")?);
         ensure!(!has_started, "a guest could arrive where nothing can overtake it");
+    }
+    cluster.finish()
+}
+
+/// Whether the destination's QEMU starts before `release` has run. It must start afterwards.
+fn starts_before(disk: &str, release: impl FnOnce() -> Result<()>) -> Result<bool> {
+    let line = format!("-machine pc -incoming defer {disk}");
+    let starting = std::thread::spawn(move || {
+        let mut qemu = Qemu::start(&Vec::from_iter(line.split_whitespace()))?;
+        qemu.monitor("info status").map(|_| qemu)
+    });
+    std::thread::sleep(Duration::from_secs(3));
+    let has_started = starting.is_finished();
+    release()?;
+    starting.join().expect("it does not panic").map(|_| has_started)
+}
+
+/// Over vhost-user QEMU reads nothing as it starts, so nothing else would make it wait.
+#[test]
+fn a_destination_does_not_start_until_it_is_invited_and_the_owner_has_heard_of_it() -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.volume("disk", "--size 1M")?;
+    let offer = |cluster: &Cluster, gateway| {
+        cluster.run(&format!("volume qemu-args disk --gateway gateway{gateway} --vhost-user"))
+    };
+    let (first, second) = (offer(&cluster, 1)?, offer(&cluster, 2)?);
+    let mut source = open_at(&cluster, 2)?;
+    source.write(0, vec![1; BLOCK])?;
+    ensure!(!starts_before(&first, || offer(&cluster, 1).map(drop))?, "it needs no invitation");
+    cluster.freeze(&["gateway2"])?;
+    let force = || {
+        let status = shell::attempt(&mut cluster.command("status"))?.stdout;
+        ensure!(status.contains("to hear of a migration's destination"), "status says: {status}");
+        cluster.run("volume attach disk --gateway gateway1 --force").map(drop)
+    };
+    ensure!(!starts_before(&first, force)?, "its guest could arrive unknown to the owner");
+    cluster.start(&["gateway2"])?;
+    offer(&cluster, 2)?;
+    cluster.freeze(&["gateway1"])?;
+    ensure!(!starts_before(&second, || cluster.start(&["gateway1"]))?);
+    cluster.finish()
+}
+
+/// The guest migrates and stays idle. While no manager runs another may boot on the host that it has left, and
+/// that host's gateway then dies. The volume is forced across, or else the gateway returns.
+#[test]
+fn a_guest_that_writes_unknown_to_the_managers_overtakes_a_migrated_one() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.volume("disk", "--size 1M")?;
+    let (managers, folder) = (cluster.having(Role::Manager)?, tempfile::tempdir_in("/tmp")?);
+    for (boots, is_forced) in [(true, true), (true, false), (false, true)] {
+        cluster.run("volume detach disk --force")?;
+        cluster.run("volume attach disk --gateway gateway1")?;
+        let disk = cluster.run("volume qemu-args disk --gateway gateway1")?;
+        let mut source = Shell::start(&cluster, 1, "")?;
+        source.fill(1)?;
+        let mut destination = Shell::start(&cluster, 2, "-incoming defer")?;
+        let address = format!("unix:{}/way", folder.path().display());
+        destination.say(&format!("migrate_incoming {address}"))?;
+        source.say(&format!("migrate {address}"))?;
+        eventually("the guest to arrive", || {
+            Ok(destination.say("info status")?.contains("running").then_some(()))
+        })?;
+        cluster.kill(&managers)?;
+        if boots {
+            Shell::start_with(&disk, "")?.fill(2)?;
+        }
+        cluster.kill(&["gateway1"])?;
+        cluster.start(&managers)?;
+        if is_forced {
+            let force = || cluster.run("volume attach disk --gateway gateway2 --force");
+            eventually("the volume to be forced across", || force().map(Some))?;
+        }
+        cluster.start(&["gateway1"])?;
+        destination.fill(3)?;
+        expect_at(&mut open_at(&cluster, 2)?, 0, &[if boots { 2 } else { 3 }; BLOCK])?;
     }
     cluster.finish()
 }

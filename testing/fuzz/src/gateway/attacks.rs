@@ -35,7 +35,12 @@ impl Intruder {
     }
 
     fn open(&mut self, permit: u8, group: u8, saved: SavedReceipt) {
-        self.ask(permit, group, false, Request::Open { saved, handed_over: false });
+        self.ask(
+            permit,
+            group,
+            false,
+            Request::Open { saved, handed_over: false, newest_writer: 0 },
+        );
         self.take(Step::Wait { millis: 20 });
     }
 
@@ -73,6 +78,22 @@ fn a_forged_claim_of_lost_writes_stalls_no_group() {
 }
 
 #[test]
+fn a_group_keeps_the_newest_writer_that_it_has_been_told_of() {
+    let mut intruder = Intruder::new();
+    let own = intruder.cluster.create("dated", HOSTILE);
+    let permit = intruder.permit_for(own);
+    for (number, start, newest_writer, known) in
+        [(1, 1, 0, 0), (2, 1, 7, 7), (3, 1, 3, 7), (1, 2, 0, 7)]
+    {
+        let request =
+            Request::Open { saved: SavedReceipt::NONE, handed_over: false, newest_writer };
+        intruder.take(Step::Stream { permit, group: 0, number, start, astray: false, request });
+        intruder.take(Step::Wait { millis: 20 });
+        assert_eq!(intruder.newest_writer.take(), Some(known));
+    }
+}
+
+#[test]
 fn a_write_beyond_its_object_harms_nobody() {
     let mut intruder = Intruder::new();
     let own = intruder.cluster.create("overrunner", HOSTILE);
@@ -83,7 +104,7 @@ fn a_write_beyond_its_object_harms_nobody() {
     intruder.send_write(Extent { object, first: OBJECT_BLOCKS - 1, count: 2 }, None);
     intruder.take(Step::Wait { millis: 1500 });
     let (_, before) = intruder.opened.take().expect("it was open");
-    let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+    let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false, newest_writer: 0 };
     intruder.take(Step::Stream { permit, group: 0, number: 2, start: 1, astray: false, request });
     assert_eq!(intruder.opened.map(|(_, epoch)| epoch), Some(before), "the group peered again");
     intruder.check_manager();
@@ -106,7 +127,8 @@ fn a_padded_write_is_saved_only_if_it_makes_sense() {
         (512, 512, Some(&data), true),
     ];
     for (number, (head, tail, payload, is_saved)) in (1..).zip(cases) {
-        let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+        let request =
+            Request::Open { saved: SavedReceipt::NONE, handed_over: false, newest_writer: 0 };
         intruder.take(Step::Stream { permit, group: 0, number, start: 1, astray: false, request });
         intruder.take(Step::Wait { millis: 20 });
         let padding = Padding { head, tail };
@@ -180,7 +202,7 @@ fn a_resend_that_has_no_room_makes_way_for_its_volumes_trims() {
     assert_eq!(intruder.closures.get(&stream), Some(&Closure::NoRoomToResend));
     assert_eq!(intruder.durable[&stream] + 1, intruder.written[&stream]);
 
-    let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+    let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false, newest_writer: 0 };
     intruder.take(Step::Stream { permit, group: 0, number: 2, start: 1, astray: false, request });
     intruder.take(Step::Wait { millis: 20 });
     let object = ObjectKey { volume, layer: LayerId(0), index: 0 };

@@ -99,6 +99,8 @@ struct Intruder {
     permits: Vec<Signed>,
     /// Of the visits in its latest grants.
     serials: BTreeMap<VolumeId, u64>,
+    /// As the last stream to open was told.
+    newest_writer: Option<u64>,
     opened: Option<(StreamId, Epoch)>,
     written: HashMap<StreamId, u64>,
     durable: HashMap<StreamId, u64>,
@@ -147,6 +149,7 @@ impl Intruder {
             cluster,
             receipt,
             permits,
+            newest_writer: None,
             opened,
             written,
             durable,
@@ -328,7 +331,11 @@ impl Intruder {
                         }
                     }
                 }
-                Message::ToLane(ToLane { stream, reply: Reply::Opened { epoch } }) => {
+                Message::ToLane(ToLane {
+                    stream,
+                    reply: Reply::Opened { epoch, newest_writer },
+                }) => {
+                    self.newest_writer = Some(newest_writer);
                     self.opened = Some((stream, epoch));
                 }
                 Message::ToLane(ToLane { stream, reply: Reply::Progress(progress) }) => {

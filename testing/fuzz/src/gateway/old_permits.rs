@@ -209,9 +209,10 @@ impl Intruder {
     ) -> Reply {
         let Right::Attachment { generation, .. } = signed.permit.right else { panic!() };
         let (claim, number) = (Claim { generation, start: 1 }, self.cluster.now.0);
-        let open = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+        let open =
+            Request::Open { saved: SavedReceipt::NONE, handed_over: false, newest_writer: 0 };
         match self.replies_in(stripe, signed, (claim, number), open).remove(0) {
-            Reply::Opened { epoch } => {
+            Reply::Opened { epoch, .. } => {
                 self.replies_in(stripe, signed, (claim, number), request(epoch)).remove(0)
             }
             refusal => refusal,
@@ -263,9 +264,11 @@ fn a_detach_ends_the_permit_and_its_open_stream() {
     let permit = it.newest_permit(db);
     let (claim, open) = (
         Claim { generation: 1, start: 1 },
-        Request::Open { saved: SavedReceipt::NONE, handed_over: false },
+        Request::Open { saved: SavedReceipt::NONE, handed_over: false, newest_writer: 0 },
     );
-    let Reply::Opened { epoch } = it.replies(&permit, claim, 1, open.clone())[0] else { panic!() };
+    let Reply::Opened { epoch, .. } = it.replies(&permit, claim, 1, open.clone())[0] else {
+        panic!()
+    };
     it.detach("db");
     let write = Request::Write(Write { epoch, ..it.writing(db, 0) });
     assert_eq!(it.replies(&permit, claim, 1, write), [REFUSED]);

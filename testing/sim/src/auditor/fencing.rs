@@ -47,7 +47,7 @@ impl Fencing {
                 let what = "a deposed gateway's read is answered";
                 self.too_late.contains(&(stream, id)).then_some(Breach { what, stream })
             }
-            Message::ToLane(ToLane { stream, reply: Reply::Opened { epoch } }) => {
+            Message::ToLane(ToLane { stream, reply: Reply::Opened { epoch, .. } }) => {
                 let key = (stream.group, stream.volume);
                 let (highest, since) = self.opened.entry(key).or_insert((stream.claim, epoch));
                 if stream.claim > *highest {

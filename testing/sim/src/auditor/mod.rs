@@ -238,7 +238,7 @@ impl Auditor {
         let group = stream.group;
         let numbered = |epoch| self.numbered.get(&group).filter(|it| it.epoch == epoch);
         match *reply {
-            Reply::Opened { epoch } if self.opened.insert((stream, epoch)) => {
+            Reply::Opened { epoch, .. } if self.opened.insert((stream, epoch)) => {
                 let key = (stream.volume, Holder::Gateway(stream.claim));
                 if let Some(&sequence) = numbered(epoch).and_then(|it| it.fences.get(&key)) {
                     self.claim("fence", group, epoch, Fact::Holds(epoch.at(sequence), None));

@@ -4,11 +4,11 @@
 //! writes the disk again.
 
 use holdfast_checker::Request;
-use holdfast_gateway::{GuestId, Host};
+use holdfast_gateway::{GuestId, Host, Resident};
 
 use super::{Disk, Guest};
 use crate::dice::Dice;
-use crate::world::{Core, MachineId, Pid, Process, World};
+use crate::world::{Core, MachineId, Pid, World};
 
 /// What a guest's process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,19 +68,34 @@ impl World<'_> {
         (!self.disks[disk].writers.contains(&source)).then_some(source)
     }
 
-    /// Whether this lane's guest flushed while it waited, and its source then wrote for the first time.
+    fn note_of(&self, id: GuestId) -> Option<Resident> {
+        self.machines.iter().flat_map(|it| it.memory.residents()).find(|it| it.guest == id)
+    }
+
+    /// Its note may be gone by the time that a destination is refused because of it.
+    pub(super) fn note_would_be_writer(&mut self, disk: usize, id: GuestId) {
+        let is_first = !self.disks[disk].writers.contains(&id);
+        if let Some(note) = is_first.then(|| self.note_of(id)).flatten() {
+            self.disks[disk].would_be_writers.insert(id, note.joined);
+        }
+    }
+
+    /// Whether this lane's guest flushed while it waited, and its source then wrote for the first time,
+    /// with a later date than the writer that the flush was told of.
     ///
     /// Each counts a little before its guest hears of it: the flush once the gateway has noted the
     /// answer, and the write once the owner has begun it.
     pub(super) fn has_flushed_first(&self, pid: Pid, id: GuestId) -> bool {
-        let Process { guests, machine, .. } = &self.processes[pid];
-        let Some(guest) = guests.iter().find(|it| it.id == id) else { return false };
-        let is_answered = || {
-            let notes = self.machines[*machine].memory.residents();
-            notes.iter().any(|it| it.guest == id && it.last_writer.is_some())
+        let Some(guest) = self.processes[pid].guests.iter().find(|it| it.id == id) else {
+            return false;
         };
-        let has_written = |source| self.disks[guest.disk].would_be_writers.contains(&source);
-        guest.flushed_before.is_some_and(has_written) && is_answered()
+        let newest_writer = guest.flushed_before.and_then(|source| {
+            let &date = self.disks[guest.disk].would_be_writers.get(&source)?;
+            // A write that had to wait may have been given a later date since.
+            Some(self.note_of(source).map_or(date, |it| it.joined.max(date)))
+        });
+        let last_writer = self.note_of(id).and_then(|it| it.last_writer);
+        last_writer.zip(newest_writer).is_some_and(|(last, newest)| last < newest)
     }
 
     pub fn guest_mut(&mut self, id: GuestId) -> Option<&mut Guest> {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use holdfast_block::{Time, VolumeId};
-use holdfast_map::{Asker, AttachmentId, Grant, Reason, Terms};
+use holdfast_map::{Asker, AttachmentId, Grant, Reason, Terms, Visits};
 
 use super::Lane;
 use crate::context::Rare;
@@ -172,15 +172,15 @@ impl Lane {
         Ok(())
     }
 
-    /// Whether it is a destination that the managers have yet to hear of. Until they have, nothing could
-    /// overtake it. So its handshake must wait, and then no guest can reach it.
+    /// Whether it is a destination that the volume's owner has yet to hear of. Until it has, no guest there
+    /// could overtake it. So its handshake must wait, and then no guest can reach it.
     pub fn is_unannounced(&self, id: ClientId) -> bool {
         let Some(&client) = self.clients.get(&id) else { return false };
         let Some(visit) = self.visits.get(&client.volume) else { return false };
         let visits = &visit.grant.visits;
         client.state == ClientState::New(Reason::Arrival)
             && visits.visitor(self.cx.config.id.gateway).is_some_and(|me| {
-                me.is_invited && (!me.is_present || self.joined(client) == visits.date())
+                !me.is_present || self.joined(client) == visits.date() || !visits.is_heard()
             })
     }
 
@@ -369,7 +369,7 @@ impl Lane {
                 let is_new = matches!(state, ClientState::New(_));
                 if state != ClientState::Resident(visits.terms.current) && !is_new && !is_flush {
                     Error::Superseded
-                } else if visits.handover.is_some() {
+                } else if visits.handover.is_some() || self.is_in_doubt(client) {
                     return self.park(client.volume, waiting);
                 } else {
                     return self.start(client, waiting);
@@ -414,15 +414,35 @@ impl Lane {
         self.note_of(client).map_or(client.joined, |note| note.joined)
     }
 
-    /// A QEMU flushes before its guest leaves, even if that has written nothing, and never before it
-    /// has arrived.
+    /// Whether it was waiting for the volume when that was forced here, and some group has yet to say
+    /// who has written meanwhile. An owner that yields has said so itself.
+    fn is_in_doubt(&self, client: Client) -> bool {
+        let may_be_overtaken = match client.state {
+            ClientState::New(reason) => {
+                reason == Reason::Arrival || client.origin == Origin::Remote
+            }
+            _ => false,
+        };
+        may_be_overtaken
+            && self.volumes.get(&client.volume).is_some_and(|volume| {
+                let visits = &volume.grant.visits;
+                visits.terms.previous.is_none()
+                    && self.joined(client) < visits.date()
+                    && !volume.knows_its_writers()
+            })
+    }
+
+    /// A QEMU flushes before its guest leaves, even if that has written nothing, and left to itself never
+    /// before it has arrived.
     pub(super) fn note_flush(&mut self, id: ClientId, newest_writer: u64) {
         if let Some(&Client { volume, origin: Origin::Local(guest), state, .. }) =
             self.clients.get(&id)
             && state == ClientState::New(Reason::Arrival)
+            && self.residents.get((volume, guest)).is_some_and(|it| it.last_writer.is_none())
+            && !self.cx.host.awaits_migration(guest)
         {
             self.residents.amend(&mut self.cx, (volume, guest), |note| {
-                note.last_writer.get_or_insert(newest_writer);
+                note.last_writer = Some(newest_writer);
             });
         }
     }
@@ -453,7 +473,7 @@ impl Lane {
         }
         let joined = self.joined(client);
         let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
-        volume.newest_writer = volume.newest_writer.max(joined);
+        volume.note_writer(&mut self.cx, joined);
         self.cx.has_news |= !volume.grant.visits.visitors.is_empty();
     }
 
@@ -505,6 +525,10 @@ impl Lane {
         };
         let refused = visits.visitor(here).and_then(|it| it.refused);
         let is_new = matches!(state, ClientState::New(_));
+        // An owner may know more than the record does.
+        let newest_writer = self.volumes.get(&volume).map_or(0, |it| it.newest_writer);
+        let visits =
+            &Visits { newest_writer: newest_writer.max(visits.newest_writer), ..visits.clone() };
         let is_overtaken = is_new
             && note.map_or(joined < visits.least_date(here), |it| it.is_overtaken(visits, here));
         if is_overtaken && origin == Origin::Remote {
@@ -513,7 +537,8 @@ impl Lane {
         let is_arriving = state == ClientState::New(Reason::Arrival);
         let is_out_of_date = is_overtaken && is_arriving;
         // One that connects during a handover has seen nothing, and need not share this term's fate.
-        let has_the_volume = visiting.is_none() && visits.handover.is_none();
+        let has_the_volume =
+            visiting.is_none() && visits.handover.is_none() && !self.is_in_doubt(client);
         let state = if is_new && has_the_volume && !is_out_of_date {
             ClientState::Resident(visits.terms.current)
         } else if is_out_of_date

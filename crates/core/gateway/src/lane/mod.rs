@@ -192,6 +192,9 @@ impl Lane {
             self.sealed.handle_reply(&mut self.cx, id, reply);
             return self.finish_parent_reads();
         }
+        let is_in_doubt =
+            |lane: &Self| lane.volumes.get(&id.volume).is_some_and(|it| !it.knows_its_writers());
+        let was_in_doubt = matches!(reply, Reply::Opened { .. }) && is_in_doubt(self);
         self.with_volume(id.volume, |volume, cx| {
             let stripe = volume.stripe_in(id.group)?;
             let Revocation(why) = volume.with_stream(cx, stripe, |stream, cx, outstanding| {
@@ -203,6 +206,10 @@ impl Lane {
             }
             Some(())
         });
+        if was_in_doubt && !is_in_doubt(self) {
+            self.review_clients(id.volume);
+            self.unpark(id.volume);
+        }
     }
 
     fn handle_pong(&mut self, shard: ShardId, sent: Time, age: Option<Duration>) {

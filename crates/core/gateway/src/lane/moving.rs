@@ -35,7 +35,7 @@ impl Lane {
             }
             Body::Question(question) => {
                 let Some(Volume { grant, stays, usage, newest_writer, .. }) =
-                    self.volumes.get(&id.volume)
+                    self.volumes.get(&id.volume).filter(|it| it.knows_its_writers())
                 else {
                     return;
                 };
@@ -113,9 +113,10 @@ impl Lane {
             return dismissal;
         }
         let has_guest = || self.has_guest(volume);
-        // Visitors' guests must learn of it, and so must the next owner's.
+        // Visitors' guests must learn of it, and so must the next owner's. One that waits takes the writer's
+        // date, which no later guest here may share. So today's is named only once this move has ended it.
         let new_writer = (volume.newest_writer > visits.newest_writer)
-            .then_some(Move::NewWriter(volume.newest_writer));
+            .then_some(Move::NewWriter(volume.newest_writer.min(visits.date().saturating_sub(1))));
         let Some(handover) = visits.handover else {
             if let Some(step) = self.usage_move(volume) {
                 return Some(step);
@@ -124,8 +125,9 @@ impl Lane {
             let is_news = !visits.is_vacant && volume.had_guest;
             let is_vacant = || is_news && !has_guest() && !self.may_regain_guest(volume);
             let step = || new_writer.or(is_vacant().then_some(Move::Vacant));
-            let step = visits.visitors.iter().any(|it| it.is_present).then(step).flatten();
-            return step.or_else(|| volume.stays.extension(now, timing));
+            let step = visits.is_any_present().then(step).flatten();
+            let heard = (visits.is_any_present() && !visits.is_heard()).then_some(Move::Heard);
+            return step.or_else(|| volume.stays.extension(now, timing)).or(heard);
         };
         let is_invited = visits.visitor(handover.to).is_some_and(|it| it.is_invited);
         let is_wanted = match handover.reason {
@@ -141,7 +143,8 @@ impl Lane {
             return Some(Move::Keep);
         }
         assert!(!volume.is_at_rest || volume.used_bytes() == 0, "it would yield with work in hand");
-        new_writer.or((volume.is_at_rest && !visits.is_yielded).then_some(Move::Yield))
+        let may_yield = volume.is_at_rest && volume.knows_its_writers() && !visits.is_yielded;
+        new_writer.or(may_yield.then_some(Move::Yield))
     }
 
     pub(super) fn visitors_move(&self, visit: &Visit) -> Option<Move> {

@@ -24,7 +24,7 @@ impl Lane {
         let visits = &volume.grant.visits;
         volume.clients > 0
             || visits.has_remote_clients
-            || visits.visitors.iter().any(|it| it.is_present)
+            || visits.is_any_present()
             || self.expected_guests(&volume.grant).any(|it| self.cx.host.is_running(it))
     }
 

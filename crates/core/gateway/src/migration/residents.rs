@@ -125,9 +125,11 @@ impl Residents {
     }
 
     /// A destination that is still empty remembers nothing of the disk, so no writer has overtaken it.
+    /// One of an earlier visit stays shut out, since the owner may not have heard of the present one.
     pub fn excuse_waiting(&mut self, cx: &mut Context, grant: &Grant) {
-        let joined = grant.visits.least_date(cx.config.id.gateway);
-        let is_behind = |it: &Resident| it.term.is_none() && it.joined < joined;
+        let joined = grant.visits.newest_writer;
+        let overtaken = grant.visits.offered_by_since(cx.config.id.gateway)..joined;
+        let is_behind = |it: &Resident| it.term.is_none() && overtaken.contains(&it.joined);
         let behind = self.open(cx, grant).filter(|note| is_behind(&note.resident));
         for Note { resident, presence } in behind.copied().collect::<Vec<_>>() {
             let key = (resident.volume, resident.guest);

@@ -261,7 +261,7 @@ fn a_guest_that_has_only_read_is_refused_once_a_later_one_has_written() {
 
 /// The gateway is down from before its host is sent away until it has been invited again.
 #[test]
-fn a_destination_of_an_earlier_visit_goes_on_only_if_it_is_seen_to_wait() {
+fn a_destination_of_an_earlier_visit_is_refused_even_if_it_is_seen_to_wait() {
     for awaits in [false, true] {
         let mut rig = with_arrival(Origin::Local(NEWCOMER));
         rig.host.set_awaiting(NEWCOMER, awaits);
@@ -269,7 +269,7 @@ fn a_destination_of_an_earlier_visit_goes_on_only_if_it_is_seen_to_wait() {
         change_visits(&mut rig, |grant| {
             grant.visits.visitors[0].offered_since = grant.visits.date()
         });
-        assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED.filter(|_| !awaits));
+        assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED);
         assert_eq!(ask_anew(&mut rig, GuestId(79), write(0, 1)), None);
     }
 }
@@ -615,24 +615,32 @@ fn an_owner_tells_a_flush_its_newest_writer_and_holds_the_guests_reads_to_that()
 }
 
 /// Its guest has not arrived, but an operator makes it flush. Its source, which opened the disk before it,
-/// then writes for the first time. That looks just like a guest that has passed through.
+/// then writes for the first time, in the middle of the migration.
+fn is_refused_after_an_early_flush(flushes: bool, is_seen_to_wait: bool) -> bool {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    rig.host.set_awaiting(NEWCOMER, is_seen_to_wait);
+    if flushes {
+        let tag = rig.begin(Request::Flush);
+        let id = rig.relayed.pop().unwrap().id;
+        relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed { newest_writer: 0 }));
+        assert_eq!(rig.answer(tag), DONE);
+    }
+    rig.host.set_awaiting(NEWCOMER, false);
+    change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
+    rig.ask(write(0, 1)) == SUPERSEDED
+}
+
+#[test]
+fn the_flush_of_a_destination_that_is_seen_to_wait_shows_no_arrival() {
+    assert!(!is_refused_after_an_early_flush(true, true), "a rightful guest gets errors");
+}
+
+/// With `-incoming defer` it looks just like a guest that has passed through.
 #[test]
 #[should_panic(expected = "a rightful guest gets errors")]
 fn known_bug_a_destination_that_flushes_before_its_source_writes_is_refused() {
-    for flushes in [false, true] {
-        let mut rig = with_arrival(Origin::Local(NEWCOMER));
-        if flushes {
-            let tag = rig.begin(Request::Flush);
-            let id = rig.relayed.pop().unwrap().id;
-            let flushed = relay::Answer::Flushed { newest_writer: 0 };
-            relay_from(&mut rig, THERE, id, Body::Answer(flushed));
-            assert_eq!(rig.answer(tag), DONE);
-        }
-        change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
-        let is_refused = rig.ask(write(0, 1)) == SUPERSEDED;
-        assert!(flushes || !is_refused, "the flush is not the cause");
-        assert!(!is_refused, "a rightful guest gets errors");
-    }
+    assert!(!is_refused_after_an_early_flush(false, false), "the flush is not the cause");
+    assert!(!is_refused_after_an_early_flush(true, false), "a rightful guest gets errors");
 }
 
 /// A guest passes through it over vhost-user, and writes at a destination that was started earlier. It was
@@ -645,29 +653,118 @@ fn known_bug_a_source_that_was_started_after_its_destination_can_be_continued() 
     assert!(rig.ask(write(0, 1)) == SUPERSEDED, "a stale guest takes the volume");
 }
 
-/// The lane plays the owner, which has lost touch with the managers, and then the destination's gateway. The
-/// migrated guest is idle when another is booted at the owner. An operator then forces the volume across.
-#[test]
-#[should_panic(expected = "a stale guest goes on")]
-fn known_bug_a_writer_that_the_managers_never_hear_of_overtakes_nobody() {
+/// An owner whose guest has migrated, and stays idle. It then loses touch with the managers.
+fn cut_off_source() -> Rig {
     let mut owner = Rig::new();
     ask_for_volume(&mut owner, Reason::Arrival);
-    change_visits(&mut owner, |grant| {
-        (grant.visits.handover, grant.visits.visitors[0].is_present) = (None, true);
-    });
+    change_visits(&mut owner, |grant| grant.visits.handover = None);
+    change_visits(&mut owner, |grant| grant.visits.visitors[0].is_present = true);
     owner.managers_up = false;
+    owner
+}
+
+/// Nothing holds the write up, and the first group is all that it needs.
+fn boot_a_second_guest(owner: &mut Rig) {
+    owner.groups[1..].iter_mut().for_each(|it| it.frozen = true);
     owner.lane.connect(SECOND, VOLUME, Origin::Local(GuestId(79))).unwrap();
     let tag = owner.submit_as(SECOND, write(0, 1));
     owner.settle();
     owner.save();
-    let has_written = owner.answer(tag) == DONE;
+    assert_eq!(owner.answer(tag), DONE);
+}
 
-    let mut destination = with_arrival(Origin::Local(NEWCOMER));
-    change_visits(&mut destination, |grant| {
-        (grant.generation, grant.visiting, grant.visits.visitors) = (3, None, vec![]);
-        grant.visits.terms = Terms { first: 3, current: 3, previous: None };
+/// The lane plays the owner, and then the destination's gateway. An operator forces the volume across, and
+/// the one group that knows of the writer is the last to answer.
+#[test]
+fn a_writer_that_the_managers_never_hear_of_overtakes_a_destination() {
+    for (is_booted, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut owner = cut_off_source();
+        if is_booted {
+            boot_a_second_guest(&mut owner);
+        }
+        let mut rig = with_arrival(Origin::Local(NEWCOMER));
+        (rig.groups[0].newest_writer, rig.groups[0].frozen) = (owner.groups[0].newest_writer, true);
+        change_visits(&mut rig, |grant| {
+            (grant.generation, grant.visiting, grant.visits.visitors) = (3, None, vec![]);
+            grant.visits.terms = Terms { first: 3, current: 3, previous: None };
+        });
+        if restarts {
+            rig.kill();
+            rig.settle();
+            rig.lane.connect(CLIENT, VOLUME, Origin::Local(NEWCOMER)).unwrap();
+        }
+        let tag = rig.begin(write(FAR, 2));
+        assert_eq!(rig.answer(tag), None, "it does not wait for every group");
+        rig.groups[0].frozen = false;
+        rig.settle();
+        assert_eq!(rig.answer(tag), if is_booted { SUPERSEDED } else { DONE });
+    }
+}
+
+/// The second guest has ended, and its note has gone, by the time that the owner reaches the managers again.
+#[test]
+fn an_owner_that_has_forgotten_a_writer_hears_of_it_before_it_answers_a_visitor() {
+    let mut rig = cut_off_source();
+    let date = rig.grant.as_ref().unwrap().visits.date();
+    boot_a_second_guest(&mut rig);
+    rig.lane.disconnect(SECOND);
+    rig.host.end_guest(GuestId(79));
+    rig.pass(1100);
+    rig.groups[1].inbox.clear();
+    (rig.groups[0].frozen, rig.groups[1].frozen) = (true, false);
+    rig.managers_up = true;
+    rig.restart();
+    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: Some(1), last_writer: None };
+    let relay = Body::Question(Question::Read { offset: FAR * 4096, length: 512 });
+    relay_from(&mut rig, THERE, id, relay);
+    ask_for_volume(&mut rig, Reason::Arrival);
+    assert_eq!((rig.relayed.len(), step(&rig)), (0, None));
+    rig.groups[0].frozen = false;
+    rig.settle();
+    assert_eq!(step(&rig), Some(Move::NewWriter(date)));
+}
+
+/// A destination that is seen to wait takes that date. If the owner were cut off before it had heard of a later
+/// one, it would give its next guest the same.
+#[test]
+fn an_owner_names_a_writer_only_once_it_has_heard_of_a_later_date() {
+    let mut rig = cut_off_source();
+    let date = rig.grant.as_ref().unwrap().visits.date();
+    boot_a_second_guest(&mut rig);
+    assert_eq!(step(&rig), Some(Move::NewWriter(date - 1)));
+    rig.managers_up = true;
+    change_visits(&mut rig, |grant| grant.visits.newest_writer = date - 1);
+    assert_eq!(step(&rig), Some(Move::NewWriter(date)));
+}
+
+#[test]
+fn a_date_that_is_yet_to_come_is_not_believed_of_a_group() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    rig.groups[0].newest_writer = u64::MAX;
+    hand_over(&mut rig, HERE);
+    ask_for_volume(&mut rig, Reason::Arrival);
+    assert_eq!(step(&rig), Some(Move::Yield));
+}
+
+/// The lane plays the visitor, and then the owner.
+#[test]
+fn a_destination_is_not_greeted_until_the_owner_has_heard_of_it() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    for (is_invited, is_heard) in [(false, true), (true, false), (true, true)] {
+        change_visits(&mut rig, |grant| {
+            let visits = &mut grant.visits;
+            (visits.visitors[0].is_invited, visits.visitors[0].is_present) =
+                (is_invited, is_invited);
+            visits.heard -= u64::from(!is_heard);
+        });
+        assert_eq!(rig.lane.is_unannounced(CLIENT), !(is_invited && is_heard));
+    }
+    let mut owner = cut_off_source();
+    owner.managers_up = true;
+    change_visits(&mut owner, |grant| {
+        (grant.visits.heard, grant.visits.visitors[0].extensions) = (0, 9);
     });
-    assert!(!has_written || destination.ask(write(0, 2)) != DONE, "a stale guest goes on");
+    assert_eq!(step(&owner), Some(Move::Heard));
 }
 
 /// Its guest is still at another visitor, which has not written. It gets the volume because their source has

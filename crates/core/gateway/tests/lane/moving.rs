@@ -14,9 +14,11 @@ pub fn step(rig: &Rig) -> Option<Move> {
     rig.lane.report().volumes[0].step
 }
 
+/// Unless `change` says otherwise, the owner is known to have heard of it.
 pub fn change_visits(rig: &mut Rig, change: impl FnOnce(&mut Grant)) {
     rig.change_grant(|grant| {
         grant.visits.serial += 1;
+        grant.visits.heard = grant.visits.date();
         change(grant);
     });
 }
@@ -403,7 +405,8 @@ fn a_receipt_is_not_kept_while_the_volume_is_away() {
     hand_over(&mut rig, THERE);
     rig.groups[0].frozen = true;
     hand_over(&mut rig, HERE);
-    let open = stream::Request::Open { saved: SavedReceipt::NONE, handed_over: true };
+    let open =
+        stream::Request::Open { saved: SavedReceipt::NONE, handed_over: true, newest_writer: 0 };
     assert_eq!(rig.groups[0].inbox[0].request, open);
 }
 

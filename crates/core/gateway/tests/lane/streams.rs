@@ -33,7 +33,7 @@ fn a_repeated_open_ends_the_stream_only_if_it_reached_a_later_epoch() {
     for (round, is_ended) in [(0, false), (1, false), (2, true)] {
         let mut rig = Rig::new();
         let before = rig.groups[0].stream;
-        rig.groups[0].reply(Reply::Opened { epoch: Epoch { config: 1, round } });
+        rig.groups[0].reply(Reply::Opened { epoch: Epoch { config: 1, round }, newest_writer: 0 });
         rig.pass(10);
         assert_eq!(rig.groups[0].stream != before, is_ended, "in round {round}");
     }

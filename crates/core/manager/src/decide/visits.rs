@@ -132,11 +132,12 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         return None;
     }
     let (mut volume, date) = (volume.clone(), volume.visits.date());
-    let only_tidies_up =
-        times_a_visit || matches!(step, Move::Absent | Move::Leave | Move::RemoteClients(_));
+    let only_tidies_up = times_a_visit
+        || matches!(step, Move::Absent | Move::Leave | Move::RemoteClients(_) | Move::Heard);
     volume.visits.undated += u64::from(only_tidies_up);
-    let Visits { serial, visitors, is_vacant, handover, is_yielded, has_remote_clients, .. } =
-        &mut volume.visits;
+    let Visits {
+        serial, visitors, is_vacant, handover, is_yielded, has_remote_clients, heard, ..
+    } = &mut volume.visits;
     let was_yielded = std::mem::take(is_yielded);
     *serial += 1;
     let place = |gateway| visitors.iter().position(|it| it.gateway == gateway);
@@ -160,6 +161,7 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         (Move::NewWriter(joined), _) if by == owner && joined <= date => {
             volume.visits.newest_writer = volume.visits.newest_writer.max(joined);
         }
+        (Move::Heard, None) if by == owner && *heard < date => *heard = date,
         (Move::Keep, None) if by == owner && releasing => {
             volume.attachment = Some(Attachment { gateway: owner, releasing: false });
         }

@@ -81,9 +81,14 @@ fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item 
         .then(|| format!("{} to copy the parents, in a flattening", gateway()));
     let of_merging = (history.merging.as_ref())
         .map(|it| format!("{} to free the space of old layers", some("group", &it.groups)));
-    [of_gateway, of_drives, awaited_by_handover(view, volume), of_flattening, of_merging]
-        .into_iter()
-        .flatten()
+    let of_migration = awaited_by_handover(view, volume).or(awaited_by_destination(view, volume));
+    [of_gateway, of_drives, of_migration, of_flattening, of_merging].into_iter().flatten()
+}
+
+/// Its QEMU does not start meanwhile.
+fn awaited_by_destination(view: View, volume: &VolumeRecord) -> Option<String> {
+    (volume.visits.is_any_present() && !volume.visits.is_heard())
+        .then(|| format!("{} to hear of a migration's destination", gateway(view, volume)))
 }
 
 fn awaited_by_handover(view: View, volume: &VolumeRecord) -> Option<String> {

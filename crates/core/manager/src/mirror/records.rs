@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::{Electorate, History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 11;
+pub const FORMAT: u8 = 12;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 

@@ -225,6 +225,21 @@ fn an_invitation_or_a_new_guest_moves_the_date_on_and_tidying_up_does_not() {
 }
 
 #[test]
+fn only_the_owner_says_that_it_has_heard_and_a_new_guest_needs_that_again() {
+    let mut world = visited();
+    let is_heard = |world: &mut World| grants(world, "b")[0].visits.is_heard();
+    for _ in 0..2 {
+        let before = serial(&mut world);
+        make_now(&mut world, "b", Move::Present);
+        make_now(&mut world, "b", Move::Heard);
+        make(&mut world, "a", before, Move::Heard);
+        assert!(!is_heard(&mut world));
+        make_now(&mut world, "a", Move::Heard);
+        assert!(is_heard(&mut world));
+    }
+}
+
+#[test]
 fn a_late_yield_does_not_answer_a_later_request() {
     let mut world = visited();
     make_now(&mut world, "b", ask_for("b"));

@@ -34,7 +34,7 @@ pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-pub const FORMAT: u8 = 7;
+pub const FORMAT: u8 = 8;
 
 /// A lone survivor's delta has a fixed base, so it can leave a stretch behind although there are enough.
 pub const MOST_STRETCHES: usize = 2 * Stretch::MOST;
@@ -233,8 +233,10 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_block::LayerId;
     use holdfast_golden::{check, samples};
-    use holdfast_map::{KnownVersions, Route};
+    use holdfast_map::{Claim, KnownVersions, Route};
+    use holdfast_wire::peer::Holder;
 
     use super::*;
     use crate::context::fixture::{A, B, C, Fixture, record};
@@ -250,6 +252,18 @@ mod tests {
         let most = [Stretch { base: end(1), through: end(0), config: u32::MAX }; MOST_STRETCHES];
         save_stretches(&mut it.cx(), &most).unwrap();
         assert_eq!(stretches(&it.local.store, GroupId(0)), most);
+        // No epoch numbers 2^63 operations.
+        let (version, max) = (end(0).epoch.at(u64::MAX / 2), u64::MAX);
+        let fence = Fence {
+            version,
+            holder: Holder::Gateway(Claim { generation: max, start: max }),
+            sealed_below: LayerId(u32::MAX),
+            shape: max,
+            least_shape: max,
+            merged: Version::MAX,
+            newest_writer: max,
+        };
+        assert!(encode(&fence).len() <= holdfast_store::MAX_METADATA_BYTES);
     }
 
     #[test]

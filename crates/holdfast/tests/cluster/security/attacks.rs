@@ -30,7 +30,8 @@ use crate::map_rebuild::{destroy_etcd, rebuild};
 use crate::support::{BLOCK, MIB, connect, expect_at, noise, one_drive_each, open, save};
 
 const EVIL: &str = "evil";
-const OPEN: Request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+const OPEN: Request =
+    Request::Open { saved: SavedReceipt::NONE, handed_over: false, newest_writer: 0 };
 
 struct Hypervisor {
     file: ClusterFile,
@@ -169,7 +170,7 @@ impl Hypervisor {
 
     fn open(&mut self, key: &Key) -> Result<(StreamId, Epoch)> {
         match self.ask_anew(key, OPEN)? {
-            (stream, Reply::Opened { epoch }) => Ok((stream, epoch)),
+            (stream, Reply::Opened { epoch, .. }) => Ok((stream, epoch)),
             (_, other) => bail!("its volume does not open: {other:?}"),
         }
     }

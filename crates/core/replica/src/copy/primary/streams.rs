@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{Block, Epoch, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
-use holdfast_wire::peer::{Holder, Operation, Room};
+use holdfast_wire::peer::{Fence, Holder, Operation, Room};
 use holdfast_wire::stream::{
     Closure, MAX_WRITE_BLOCKS, ParentRelation, Progress, Reply, Request, StreamId, ToPrimary,
     WINDOW_BLOCKS, Write,
@@ -30,6 +30,7 @@ pub struct Opening {
     pub id: StreamId,
     pub saved: SavedReceipt,
     pub handed_over: bool,
+    pub newest_writer: u64,
     pub scope: Scope,
     pub stripe: Stripe,
 }
@@ -39,16 +40,18 @@ impl Opening {
     pub fn asked(lane: LaneId, message: &ToPrimary) -> Option<Self> {
         let (id, permit) = (message.stream, &message.permit.as_ref()?.permit);
         match (&message.request, &permit.right) {
-            (&Request::Open { saved, handed_over }, Right::Attachment { scope, .. }) => {
-                Some(Self {
-                    lane,
-                    id,
-                    saved,
-                    handed_over,
-                    scope: scope.clone(),
-                    stripe: permit.stripe_in(id.group)?,
-                })
-            }
+            (
+                &Request::Open { saved, handed_over, newest_writer },
+                Right::Attachment { scope, .. },
+            ) => Some(Self {
+                lane,
+                id,
+                saved,
+                handed_over,
+                newest_writer,
+                scope: scope.clone(),
+                stripe: permit.stripe_in(id.group)?,
+            }),
             _ => None,
         }
     }
@@ -73,6 +76,7 @@ pub struct Stream {
     /// Tells it from the volume's earlier streams.
     serial: u64,
     handed_over: bool,
+    newest_writer: u64,
     scope: Scope,
     stripe: Stripe,
     state: State,
@@ -235,14 +239,17 @@ impl Stream {
 
     fn fence_in(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences) {
         let StreamId { volume, claim, .. } = self.id;
-        match fences.get(cx, volume).holder {
+        let fence = fences.get(cx, volume);
+        // A lone survivor can save nothing, and takes no write either.
+        let names_writer = fence.newest_writer >= self.newest_writer || sequencer.is_read_only();
+        match fence.holder {
             _ if self.state != State::Fencing => {}
             Holder::Nobody(_) => self.close(cx, Closure::Deleted),
             Holder::Gateway(fenced) if fenced > claim => self.close(cx, Closure::Fenced),
-            Holder::Gateway(fenced) if fenced == claim => {
+            Holder::Gateway(fenced) if fenced == claim && names_writer => {
                 if fences.is_durable(sequencer, volume) {
                     self.state = State::Open;
-                    self.reply(cx, opened(sequencer));
+                    self.reply(cx, opened(sequencer, fence));
                     self.renew_old_receipt(cx, sequencer);
                 }
             }
@@ -262,7 +269,10 @@ impl Stream {
                 cx.count(Rare::VolumeRefused);
                 self.close(cx, Closure::TooManyVolumes);
             }
-            _ => fences.change(cx, sequencer, volume, |it| it.holder = Holder::Gateway(claim)),
+            _ => fences.change(cx, sequencer, volume, |it| {
+                it.holder = Holder::Gateway(claim);
+                it.newest_writer = it.newest_writer.max(self.newest_writer);
+            }),
         }
     }
 }
@@ -327,7 +337,7 @@ impl Streams {
                 match stream.state {
                     State::Fencing if stream.id == id => return,
                     State::Open if stream.id == id => {
-                        return stream.reply(cx, opened(sequencer));
+                        return stream.reply(cx, opened(sequencer, fences.get(cx, id.volume)));
                     }
                     _ => Closure::Reset,
                 }
@@ -358,12 +368,13 @@ impl Streams {
     }
 
     fn replace(&mut self, cx: &mut Context, sequencer: &Sequencer, opening: Opening) {
-        let Opening { lane, id, handed_over, scope, stripe, .. } = opening;
+        let Opening { lane, id, handed_over, newest_writer, scope, stripe, .. } = opening;
         let stream = Stream {
             lane,
             id,
             serial: cx.shared.nonce(),
             handed_over,
+            newest_writer,
             scope,
             stripe,
             state: State::Fencing,
@@ -576,12 +587,12 @@ impl Streams {
     }
 }
 
-fn opened(sequencer: &Sequencer) -> Reply {
+fn opened(sequencer: &Sequencer, Fence { newest_writer, .. }: Fence) -> Reply {
     let epoch = sequencer.epoch;
     if sequencer.is_read_only() {
         Reply::OpenedForReading { epoch }
     } else {
-        Reply::Opened { epoch }
+        Reply::Opened { epoch, newest_writer }
     }
 }
 

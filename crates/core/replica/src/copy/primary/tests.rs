@@ -22,7 +22,15 @@ fn opening(volume: u64, saved: SavedReceipt) -> Opening {
     let (gateway, groups, peers) = (lane.gateway, vec![id.group], Vec::new());
     let permit = Permit { gateway, volume, groups, right, peers, map_version: None };
     let stripe = permit.stripe_in(id.group).unwrap();
-    Opening { lane, id, saved, handed_over: false, scope: Scope::default(), stripe }
+    Opening {
+        lane,
+        id,
+        saved,
+        handed_over: false,
+        newest_writer: 0,
+        scope: Scope::default(),
+        stripe,
+    }
 }
 
 /// All three copies answer that they vote. Says whether any is then told to follow.

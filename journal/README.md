@@ -97,6 +97,9 @@ Those commands are now in `holdfast-lab`.
 - [Modelling the protocol](modelling-the-protocol.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Judging snapshots, and what that found](judging-snapshots.md)
+- [Making the simulator more like a real site](simulating-a-real-site.md)
+- [Plots against the map](plots-against-the-map.md)
+- [Which test plays which of a hypervisor's attacks](hostile-hypervisor-tests.md)
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
@@ -125,6 +128,7 @@ Those commands are now in `holdfast-lab`.
 ## Bugs
 
 Each says how the bug showed, what caused it, how it was fixed and what that cost. [The README](../README.md#known-issues) lists those that are open.
+A name that begins `known_bug_` is that of a test while its bug was open. A reproduction or an original script is what first showed the bug, and is not kept here: the entry names the test that has replaced it.
 
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
 - [A group went on in both parts of a split cluster](bug-a-group-goes-on-in-both-parts-of-a-split.md)
@@ -201,7 +205,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
-- [Dissolving copysets and evening out data undo each other](bug-dissolving-undoes-evening-out.md)
+- [Dissolving copysets and evening out data undid each other](bug-dissolving-undoes-evening-out.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)
@@ -225,6 +229,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
 - [Both standbys hang before a cut, and one dead server then needs an operator](bug-both-standbys-hang-before-a-cut.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
+- [Each forced detach could add 256 MiB to a gateway](bug-deaf-clients-outlive-their-allowance.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)

@@ -34,7 +34,8 @@ The owner has a writer's date recorded only when it has heard of a later one. An
 | Tell only one group | The write would wait for a group that it does not touch. |
 | Name every writer to the groups, with or without a visitor | Each boot would open its streams twice, and so would each migration, within its pause. |
 
-A hostile owner can name a date that is yet to come. Later owners do not believe it until then, so for that volume the groups' record is of no use meanwhile, and one destination may be refused when the day comes.
+A hostile owner can name a date that is yet to come. A gateway believes none that is later than the date at which it got the volume. So that volume's groups are of no help
+until the date has come. A destination is refused only if it comes just as the owner restarts, or the volume is forced across.
 
 **Tests.** `migration::a_guest_that_writes_unknown_to_the_managers…` plays the first two ways with real QEMUs, and `a_destination_does_not_start_until_it_is_invited…` the others.
 
@@ -47,6 +48,9 @@ A hostile owner can name a date that is yet to come. Later owners do not believe
 | `identity::a_destination_of_an_earlier_visit…`, which used to let a waiting one go on | `dismissed-destination-excused` |
 | `a_group_keeps_the_newest_writer…`, in the fuzzer's crate | `fence-ignores-writer` |
 
-**The cost.** A destination starts later by one more change in etcd for each disk, and not at all while its source's gateway is down or cut off. `holdfast status` names that wait.
-One without an invitation waits for one, until its host's visit ends. After an owner's start, or a forced attach, a migration waits for all the volume's groups, and not only for those that it uses.
+**The cost.** A destination starts later by one more change in etcd for each disk, and not at all while its source's gateway is down or cut off.
+One without an invitation waits for one, until its host's visit ends. `holdfast status` names both waits. After an owner's start, or a forced attach, a migration waits for all the volume's groups, and not only for those that it uses.
 A guest's flush would wait for them anyway. There is one more number in a fence, in a volume's record and in the opening of a stream: wire protocol 17, map format 12 and copy metadata 8.
+
+**Review.** A reviewer ran 273 random migrations of real QEMUs over NBD between three gateways, with restarts, forced attaches and managers down. All 79 stale guests were refused, and all 251 rightful writes succeeded.
+It checked the changed tests, and found two faults by reading, which are mended. A false date was believed as soon as it came, and so was sure to refuse some guest. And `status` did not name the wait for an invitation.

@@ -290,11 +290,19 @@ fn a_destination_does_not_start_until_it_is_invited_and_the_owner_has_heard_of_i
     let (first, second) = (offer(&cluster, 1)?, offer(&cluster, 2)?);
     let mut source = open_at(&cluster, 2)?;
     source.write(0, vec![1; BLOCK])?;
-    ensure!(!starts_before(&first, || offer(&cluster, 1).map(drop))?, "it needs no invitation");
+    let await_note = |cluster: &Cluster, note: &str| {
+        eventually("status to name the wait", || {
+            Ok(shell::attempt(&mut cluster.command("status"))?.stdout.contains(note).then_some(()))
+        })
+    };
+    let invite = || {
+        await_note(&cluster, "to invite a migration to gateway gateway1")?;
+        offer(&cluster, 1).map(drop)
+    };
+    ensure!(!starts_before(&first, invite)?, "it needs no invitation");
     cluster.freeze(&["gateway2"])?;
     let force = || {
-        let status = shell::attempt(&mut cluster.command("status"))?.stdout;
-        ensure!(status.contains("to hear of a migration's destination"), "status says: {status}");
+        await_note(&cluster, "to hear of a migration's destination")?;
         cluster.run("volume attach disk --gateway gateway1 --force").map(drop)
     };
     ensure!(!starts_before(&first, force)?, "its guest could arrive unknown to the owner");

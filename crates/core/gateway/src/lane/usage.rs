@@ -4,10 +4,11 @@
 //! the gateway does not end that, although an idle QEMU reconnects only when it next needs the disk.
 
 use holdfast_block::VolumeId;
-use holdfast_map::{Grant, Move};
+use holdfast_map::{Grant, Move, Reason};
 use holdfast_wire::control::{VolumeReport, VolumeState};
 
 use super::Lane;
+use super::clients::ClientState;
 use crate::migration::Visit;
 use crate::volume::Volume;
 use crate::{GuestId, Origin};
@@ -67,6 +68,15 @@ impl Lane {
 
     pub(super) fn visitors_report(&self, visit: &Visit) -> VolumeReport {
         let clients = visit.clients + self.expected_guests(&visit.grant).count() as u32;
-        VolumeReport { step: self.visitors_move(visit), clients, ..visit.report() }
+        let mut report =
+            VolumeReport { step: self.visitors_move(visit), clients, ..visit.report() };
+        let me = visit.grant.visits.visitor(self.cx.config.id.gateway);
+        if report.state == VolumeState::Serving
+            && me.is_some_and(|it| !it.is_invited)
+            && self.has_client(report.volume, |it| it == ClientState::New(Reason::Arrival))
+        {
+            report.state = VolumeState::Waiting;
+        }
+        report
     }
 }

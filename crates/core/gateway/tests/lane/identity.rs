@@ -740,8 +740,10 @@ fn an_owner_names_a_writer_only_once_it_has_heard_of_a_later_date() {
 #[test]
 fn a_date_that_is_yet_to_come_is_not_believed_of_a_group() {
     let mut rig = with_arrival(Origin::Local(NEWCOMER));
-    rig.groups[0].newest_writer = u64::MAX;
+    rig.groups[0].newest_writer = rig.grant.as_ref().unwrap().visits.date() + 2;
     hand_over(&mut rig, HERE);
+    change_visits(&mut rig, |_| {});
+    assert_eq!(rig.ask(read(0)), filled(0));
     ask_for_volume(&mut rig, Reason::Arrival);
     assert_eq!(step(&rig), Some(Move::Yield));
 }

@@ -88,6 +88,15 @@ fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item 
 
 /// Its QEMU does not start meanwhile.
 fn awaited_by_destination(view: View, volume: &VolumeRecord) -> Option<String> {
+    let id = volume.spec.id;
+    for visitor in volume.visits.visitors.iter().filter(|it| !it.is_invited) {
+        let host = view.map.gateways.get(&visitor.gateway)?;
+        let report = view.lane(host.lane_of(id)).and_then(|lane| lane.get(&id));
+        if report.is_some_and(|it| it.state == control::VolumeState::Waiting) {
+            let name = &host.info.name;
+            return Some(format!("`holdfast volume uri` to invite a migration to gateway {name}"));
+        }
+    }
     (volume.visits.is_any_present() && !volume.visits.is_heard())
         .then(|| format!("{} to hear of a migration's destination", gateway(view, volume)))
 }

@@ -82,9 +82,23 @@ fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item 
         .then(|| format!("{} to copy the parents, in a flattening", gateway()));
     let of_merging = (history.merging.as_ref())
         .map(|it| format!("{} to free the space of old layers", some("group", &it.groups)));
-    [of_gateway, of_drives, awaited_by_handover(view, volume), of_flattening, of_merging]
-        .into_iter()
-        .flatten()
+    let of_migration = awaited_by_handover(view, volume).or(awaited_by_destination(view, volume));
+    [of_gateway, of_drives, of_migration, of_flattening, of_merging].into_iter().flatten()
+}
+
+/// Its QEMU does not start meanwhile.
+fn awaited_by_destination(view: View, volume: &VolumeRecord) -> Option<String> {
+    let id = volume.spec.id;
+    for visitor in volume.visits.visitors.iter().filter(|it| !it.is_invited) {
+        let host = view.map.gateways.get(&visitor.gateway)?;
+        let report = view.lane(host.lane_of(id)).and_then(|lane| lane.get(&id));
+        if report.is_some_and(|it| it.state == control::VolumeState::Waiting) {
+            let name = &host.info.name;
+            return Some(format!("`holdfast volume uri` to invite a migration to gateway {name}"));
+        }
+    }
+    (volume.visits.is_any_present() && !volume.visits.is_heard())
+        .then(|| format!("{} to hear of a migration's destination", gateway(view, volume)))
 }
 
 fn awaited_by_handover(view: View, volume: &VolumeRecord) -> Option<String> {

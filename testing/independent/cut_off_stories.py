@@ -12,6 +12,7 @@ from copy_stories import read_from_old_copy_and_witnesses
 from faults import (
     any_server,
     comes_true,
+    damage,
     destroy,
     destroy_two_racks,
     erase_etcd,
@@ -406,3 +407,29 @@ def copy_dies_with_both_standbys(w):
         insist_on_rebuild(w)
         group.witness(counted, [BLOCK], BLOCK)
     group.lose(*counted)
+
+
+@story_alone(**ColdGroup.OPTIONS)
+def cut_off_write_rots_on_two(w):
+    """Cut-off writes reach two copies, and one rots on both. Those start first, and the third has the block beneath."""
+    cluster, group = w.cluster, ColdGroup(w)
+    dark, *counted = group.copies
+    time.sleep(2)
+    # A later write follows, or the damage would pass for a write that the cut had torn.
+    *unsaved, later = [request("write", n * BLOCK, BLOCK) for n in range(6)]
+    with frozen(w, *cluster.named("manager")), slowed(w, [dark], 60_000_000):  # So that no group drops a copy first.
+        time.sleep(0.1)
+        for write in (*unsaved, later):
+            w.send("cold", [write])
+            time.sleep(0.01)
+        time.sleep(0.3)
+        w.cut("gateway1", *group.servers)
+    places = next((it for write in unsaved if set(it := holders(w, write)) == set(counted)), {})
+    require(places, "no unsaved write is on just those two")
+    damage(w, [place for server in counted for place in places[server]])
+    w.spawn(start_all_but, w, dark)
+    time.sleep(10)
+    read_from_old_copy_and_witnesses(w, group.objects)
+    cluster.wait_healthy()
+    cluster.must("scrub", "--wait")
+    w.do("the volume to be read", group.guest.read_back)

@@ -80,6 +80,12 @@ It is the same doubt. B might have had a running guest of its own all along, as 
 write. We could let the order in which B and C started decide, as it does between two visitors. That would admit the stale guest, so we keep the error. To avoid it, end a source before you start the next destination,
 as libvirt does. `known_bug_a_destination_that_has_the_volume_before_its_guest_is_refused` shows it.
 
+**An attempt that failed.** We built that all the same. A destination that lost the volume without having written became an arrival again, and was judged by its date. The known bug's test then passed, and three others failed, each with a stale
+guest let in. One of them is new: in `a_destination_that_has_had_the_volume_is_refused…` the guest has gone on from C to B and stays idle, and an operator continues C, which writes. B and C send the same requests in the same order as in the bug, since C's
+guest may flush at any time. So B's gateway cannot serve the one and refuse the other.
+
+B's port does not tell them apart either, since it has a connection while the migration runs. We did not build the rule that a destination which still listens is not given the volume. It would spare only a write that comes before the migration begins.
+
 ## A second way in, which is mended
 
 **How it showed.** In seed 322 of `lostmap`, and in 1 of 1,676 of `migrations`, a destination was refused although it started just after its source.

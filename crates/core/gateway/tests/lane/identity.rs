@@ -784,6 +784,20 @@ fn known_bug_a_destination_that_has_the_volume_before_its_guest_is_refused() {
     assert!(!is_returning, "a rightful guest gets errors");
 }
 
+/// The requests are those of the test above. But this time the guest has gone on from the other visitor, and
+/// runs here. An operator continues the one that it left, which opened the volume earlier, and that writes.
+#[test]
+fn a_destination_that_has_had_the_volume_is_refused_once_an_earlier_one_has_written() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    hand_over(&mut rig, HERE);
+    ask_for_volume(&mut rig, Reason::Arrival);
+    hand_over(&mut rig, THERE);
+    change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
+    rig.begin(write(0, 1));
+    let is_arriving = matches!(step(&rig), Some(Move::Ask(it)) if it.reason == Reason::Arrival);
+    assert!(!is_arriving, "a stale guest takes the volume");
+}
+
 /// Its source has gone on, and has written. The host is then invited anew, and its gateway restarts.
 #[test]
 fn a_destination_that_has_been_turned_down_stays_so() {

@@ -11,8 +11,8 @@ both were among the hung drives. A fourth drive was fit, but managers replaced s
 **The fix.** Such a proposal now says that it has found no witness. A manager that knows of other drives does not accept it, but makes up to four of them standbys too. The group asks those, and proposes
 again. When there is nobody left to add, the drop is accepted as before. Managers have always changed standbys at any time, so nothing that protects data has changed.
 
-A drive is offered if it was up in the last three seconds, even if it has just hung or lost its connection. In the stories the managers are paused, and find the proposal only after every server has died.
-We first left out drives that were reported as hung, and seed 41001 of `cut-offs-in-turn`, in which four servers of six hang, still needed an operator.
+Drives that are up come first, but any is offered that is not known to be full or gone. In the stories the managers are paused, and find the proposal only after every server has died.
+We first left out drives that were reported as hung, and then those that had not been up for three seconds. Each time seed 41001 of `cut-offs-in-turn`, in which four servers of six hang, still needed an operator.
 
 **What was rejected.**
 - Holding the drop back only when the manager knows that both standbys are down. A report shows that up to three seconds late.
@@ -21,7 +21,7 @@ We first left out drives that were reported as hung, and seed 41001 of `cut-offs
 - Treating every drop without a witness like this. We built that first. It also held up the drop of a copy in maintenance, for which managers find a witness beforehand, and fifteen of the managers' tests failed,
   whose servers never name one.
 
-**The cost.** When a copy fails with both standbys, guests wait for one more change of the record and one more round of peering. That takes up to 450 ms if none of the new standbys answers either. If the manager that is asked has died too, each of the two proposals waits 100 ms for its repeat. The wire has one more request.
+**The cost.** When a copy fails with both standbys, guests wait for one more change of the record and one more round of peering. That takes up to 450 ms if none of the new standbys answers either, as when a rack goes dark while all other drives are too full to be witnesses. If the manager that is asked has died too, each of the two proposals waits 100 ms for its repeat. The wire has one more request.
 
 **What is left.** If no other drive works, or none of six standbys answers, the group goes on from two drives, as it does in a cluster of three. If the power then goes and one of the two does not return, the other
 [needs `trust-survivor`](../docs/limits.md#only-one-copy-is-left-after-a-restart), as qualification Q10 allows. It cannot be told from an old image of itself (D2), and refusing to serve from two drives would break L2 and L4.

@@ -16,7 +16,7 @@ use holdfast_wire::control::Headroom;
 use super::copysets::{self, Copyset};
 use super::erasure;
 use crate::api::{DriveCondition, Duty};
-use crate::fleet::{REPORT_LIFE, View};
+use crate::fleet::View;
 use crate::mirror::shuffle;
 use crate::{COPIES, Config};
 
@@ -134,10 +134,9 @@ impl<'a> Candidates<'a> {
 pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option<GroupRecord> {
     let room = MOST_OFFERED.saturating_sub(group.standbys.len());
     // A proposal can outlive its author, and the power of every other drive. It is then better not accepted.
-    let may_answer = |drive| match view.condition(drive) {
-        DriveCondition::Up => !is_full(view, drive),
-        DriveCondition::Silent | DriveCondition::Hung => view.absent_for(drive) < REPORT_LIFE,
-        _ => false,
+    let may_answer = |drive| match view.is_up(drive) {
+        true => !is_full(view, drive),
+        false => !view.is_gone(drive),
     };
     let is_untried = |&drive: &DriveId| {
         !group.lists(drive)
@@ -149,7 +148,7 @@ pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option
     let sample = drives.range(lot..).chain(drives.range(..lot)).take(MOST_LOOKED_AT);
     let mut untried = Vec::from_iter(sample.map(|(&drive, _)| drive).filter(is_untried));
     let is_apart = |&drive: &DriveId| fit(view, group, drive) != Fit::SameServer;
-    if untried.iter().any(is_apart) {
+    if untried.iter().any(|it| is_apart(it) && view.is_up(*it)) {
         untried.retain(is_apart);
     }
     untried.sort_by_cached_key(|&drive| {

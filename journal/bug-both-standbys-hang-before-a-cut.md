@@ -26,7 +26,7 @@ We first left out drives that were reported as hung, and then those that had not
 **What is left.** If no other drive works, or none of six standbys answers, the group goes on from two drives, as it does in a cluster of three. If the power then goes and one of the two does not return, the other
 [needs `trust-survivor`](../docs/limits.md#only-one-copy-is-left-after-a-restart), as qualification Q10 allows. It cannot be told from an old image of itself (D2), and refusing to serve from two drives would break L2 and L4.
 
-**Tests.** The story `standbys-hang-before-a-cut` failed in 5 runs of 5 before, and in 0 of 3 after. `a_fourth_drive_becomes_the_witness_if_both_standbys_stop` plays it in the simulator, with drives that hang and with servers that lose
+**Tests.** The story `standbys-hang-before-a-cut` failed in 5 runs of 5 before, and in 0 of 6 after. That seed of `cut-offs-in-turn` failed in 0 of 3 in the end. `a_fourth_drive_becomes_the_witness_if_both_standbys_stop` plays it in the simulator, with drives that hang and with servers that lose
 power. The planted bugs are `unwitnessed-drop-is-accepted-at-once` and `lost-connections-leave-nobody-to-offer`.
 
 **The review** tried, by reading, to make the offer and the trimming of standbys undo each other, and to have the offer forget an earlier drop. Both held. It found that each offer looked at every drive, which

@@ -216,6 +216,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
+- [A manager beyond a split shows volumes as they were](bug-manager-beyond-a-split-shows-old-volumes.md)
 - [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
 - [A manager that had missed a revocation obeyed that credential](bug-manager-misses-a-revocation.md)
 - [A process with the wrong checksum key was let in](bug-wrong-key.md)
@@ -253,6 +254,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
 - [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
+- [A rebuild was called needless before a running drive had reported](bug-rebuild-is-called-needless-too-soon.md)
 - [Status promised a rebuild that no drive could take](bug-rebuild-is-promised-beside-copies-left-alone.md)
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)

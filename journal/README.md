@@ -147,6 +147,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
+- [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
 - [A volume stayed behind its guest, if the source ended while its gateway was down](bug-volume-stays-behind-its-guest.md)
@@ -157,6 +158,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
+- [Another etcd could get round a rebuild's embargo](bug-embargo-is-evaded.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
 - [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
@@ -203,7 +205,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
-- [Dissolving copysets and evening out data undo each other](bug-dissolving-undoes-evening-out.md)
+- [Dissolving copysets and evening out data undid each other](bug-dissolving-undoes-evening-out.md)
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)
@@ -214,6 +216,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
+- [A manager beyond a split shows volumes as they were](bug-manager-beyond-a-split-shows-old-volumes.md)
 - [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
 - [A manager that had missed a revocation obeyed that credential](bug-manager-misses-a-revocation.md)
 - [A process with the wrong checksum key was let in](bug-wrong-key.md)
@@ -225,8 +228,10 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [New servers stayed empty in a cluster that was called balanced](bug-new-servers-stay-empty.md)
 - [The package's check failed now and then](bug-package-check-shares-a-control-group.md)
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
-- [Both standbys hang before a cut, and one dead server then needs an operator](bug-both-standbys-hang-before-a-cut.md)
+- [Both standbys hung before a cut, and one dead server then needed an operator](bug-both-standbys-hang-before-a-cut.md)
+- [A late message passed for an endorsement, or for a sign of life](bug-late-message-passes-for-an-endorsement.md)
 - [Overwrites that outrun a merge are refused, and a fix that was undone](bug-overwrites-outrun-a-merge.md)
+- [Each forced detach could add 256 MiB to a gateway](bug-deaf-clients-outlive-their-allowance.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
 - [A history that a rebuild had missed was erased unnoticed](bug-missed-history-is-overtaken.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
@@ -249,6 +254,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
 - [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
 - [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
+- [A rebuild was called needless before a running drive had reported](bug-rebuild-is-called-needless-too-soon.md)
 - [Status promised a rebuild that no drive could take](bug-rebuild-is-promised-beside-copies-left-alone.md)
 - [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
@@ -286,6 +292,8 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [The block beneath a cut-off write died with the other copies](bug-block-beneath-a-cut-off-write.md)
 - [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
 - [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
+- [A repair took an older block from another history](bug-another-history-proves-a-block.md)
+- [A drive whose read errors pass is erased with the last copy](bug-read-errors-pass-too-late.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)

@@ -33,7 +33,8 @@ to be judged. That is a small part of what its widening would do later, by the s
 **The cost.** Such a witness fetches at most the blocks of its tail while guests wait, sixteen objects at a time. No format changed.
 
 **The review** found no fault. By reading, an end that is taken from a break is always earlier than the write that it stands in for, and the comparison ends for a deleted volume and spares the new epoch's writes.
-`a_witness_that_compares_its_last_writes…` adds a block that the source never had, and one that it has written since. Neither fix has had a run on real processes.
+`a_witness_that_compares_its_last_writes…` adds a block that the source never had, and one that it has written since. Neither case has been reached on real processes. We played both there with the planted bugs switched on,
+seven times in all, and no run got there. A witness widens its delta within seconds, and one that is slowed enough to prevent that is left out for limping.
 
 ## A successor passed over a block in its gap
 
@@ -55,3 +56,5 @@ before an earlier delta reaches its block. That may uncover a stale block, but o
 stays, and still catches `successor-believes-its-gap`.
 
 **The cost** is two round trips for each later delta, and only for a successor that needs several and has such writes. No format changed.
+
+**The review** looked at an abandoned comparison, three suppliers, a rotten supplier, a full drive and a pruned object, by reading. It found no fault, and found the changed test as strict. There has been no run on real processes.

@@ -536,7 +536,7 @@ one, and caught that bug in 2 runs of 6. Only runs of that version are counted a
 1. **`map rebuild` called an old map current** (C5), in `failed-drives-return`. The map lacked only changes that had not been saved, which Q14 allows, and the command ran just before the returning drives had reported.
    Its answer now claims less. The story was left as strict as it was, so it can fail like this again.
 2. **A fix had a bug.** A destroyed drive of no size was waited for like a late one, in `deleted-snapshots-make-room`. Mended in `34da5cd1`.
-3. **Open: [both standbys hang before a cut](bug-both-standbys-hang-before-a-cut.md)** (L3). It is older than these fixes.
+3. **[Both standbys hang before a cut](bug-both-standbys-hang-before-a-cut.md)** (L3), which was fixed afterwards. It is older than these fixes.
 
 ### After the last fix, on `f1ab9fa8`
 
@@ -588,5 +588,5 @@ Its unit test covers it.
 ### `failed-drives-return` asked too much
 
 It ran `map rebuild` as the dark servers were starting, and failed if the map was called current and later refused. But until a drive has reported, nobody can know of a change that only it has heard of (Q14).
-So the check was wrong. The story now asks three times. While those servers are dark, which it never tried before, and as they start, the map may be called current only if no write was saved without the failed drives.
-Once every manager has heard every drive, the old rule applies. It catches `failed-drives-are-not-waited-for` (1 run of 1).
+So the check was wrong. The story now asks three times. While those servers are dark, which it never tried before, and as they start, the map may be called current only if no write was answered without the failed drives.
+Once every manager has heard every drive, the old rule applies. It catches `failed-drives-are-not-waited-for` (1 run of 1). A reviewer found a gap in each of the two changed stories, and both were closed as proposed.

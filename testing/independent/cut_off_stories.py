@@ -12,12 +12,15 @@ from copy_stories import read_from_old_copy_and_witnesses
 from faults import (
     any_server,
     comes_true,
+    damage,
     destroy,
     destroy_two_racks,
+    erase_etcd,
     fill,
     find_blocks,
     frozen,
     holders,
+    insist_on_rebuild,
     lose_and_rebuild_map,
     obey_until_served,
     require,
@@ -119,8 +122,8 @@ def medley(w, may_fill=False):
     cluster.must("volume", "delete", "steady")
     cluster.must("balancer", "pause")
     # The tenant's snapshots and rewrites often leave nothing that is needed beneath its cut-off writes. This volume has neither.
-    first, *_ = fill(w, w.new_guest("bystander", Shape(8 * MIB), queues=0))
-    dark, *dead = shuffled(w, list(holders(w, first)))
+    fill(w, w.new_guest("bystander", Shape(12 * MIB), queues=0))
+    dark, *dead = shuffled(w, list(holders(w, tenant.writes[0][0])))
     require(len(dead) == 2, "the first block is not on three servers")
 
     def drain():
@@ -160,7 +163,7 @@ def medley(w, may_fill=False):
     if is_full := may_fill and w.chance():
         overfill(w)
         tenant.complete(tenant.guests["t"], [request("trim", 16 * MIB, w.random.choice([BLOCK, MIB]))], [request("flush")])
-    cut_off(w, tenant, [dark], dark, spread("write", 8 * MIB))
+    cut_off(w, tenant, [dark], dark, spread("write", 12 * MIB))
     if is_full:
         make_room()
     faults = [drain, cut_servers, kill_gateway, return_briefly, *[fill_drives] * 3 * may_fill]
@@ -365,3 +368,68 @@ def cut_off_write_on_a_witness(w):
     w.reached["blocks that only lay beneath a witness's cut-off writes"] += missing
     read_from_old_copy_and_witnesses(w, group.objects)
     require(missing, f"{second} had fetched everything")
+
+
+@story_alone(**ColdGroup.OPTIONS)
+def cut_off_write_and_many_epochs(w):
+    """A copy stays dark with cut-off writes for more epochs than a history remembers. Then the other two are destroyed."""
+    group = ColdGroup(w)
+    dark, *counted = group.copies
+    require(group.cut_off(dark, group.objects), f"no cut-off write is on {dark} alone")
+    for turn in range(1, w.random.randint(6, 9)):
+        group.go_on_without(dark)
+        group.save([turn * BLOCK], BLOCK)
+        w.cut("--servers")
+    group.go_on_without(dark)
+    group.witness(counted, [BLOCK], BLOCK)
+    group.lose(*counted)
+
+
+@story_alone(**ColdGroup.OPTIONS | dict(racks=7))
+def copy_dies_with_both_standbys(w):
+    """A fourth drive must then become the witness. For the other two copies are destroyed, perhaps after the map was lost."""
+    cluster, group = w.cluster, ColdGroup(w)
+    out, *counted = group.copies
+    w.cut(out)
+    first = group.witness(counted, [0], BLOCK)
+    with frozen(w, first):
+        second = group.witness(counted, [0], BLOCK)
+    cluster.start()
+    cluster.wait_healthy()
+    time.sleep(3)
+    w.cut(out, first, second)
+    w.reached["fourth drives that became the witness"] += group.witness(counted, group.objects[::2]) not in (first, second)
+    if w.chance():
+        w.cut("--servers")
+        cluster.start(first, second)
+        erase_etcd(w)
+        start_all_but(w, out)
+        insist_on_rebuild(w)
+        group.witness(counted, [BLOCK], BLOCK)
+    group.lose(*counted)
+
+
+@story_alone(**ColdGroup.OPTIONS)
+def cut_off_write_rots_on_two(w):
+    """Cut-off writes reach two copies, and one rots on both. Those start first, and the third has the block beneath."""
+    cluster, group = w.cluster, ColdGroup(w)
+    dark, *counted = group.copies
+    time.sleep(2)
+    # A later write follows, or the damage would pass for a write that the cut had torn.
+    *unsaved, later = [request("write", n * BLOCK, BLOCK) for n in range(6)]
+    with frozen(w, *cluster.named("manager")), slowed(w, [dark], 60_000_000):  # So that no group drops a copy first.
+        time.sleep(0.1)
+        for write in (*unsaved, later):
+            w.send("cold", [write])
+            time.sleep(0.01)
+        time.sleep(0.3)
+        w.cut("gateway1", *group.servers)
+    places = next((it for write in unsaved if set(it := holders(w, write)) == set(counted)), {})
+    require(places, "no unsaved write is on just those two")
+    damage(w, [place for server in counted for place in places[server]])
+    w.spawn(start_all_but, w, dark)
+    time.sleep(10)
+    read_from_old_copy_and_witnesses(w, group.objects)
+    cluster.wait_healthy()
+    cluster.must("scrub", "--wait")
+    w.do("the volume to be read", group.guest.read_back)

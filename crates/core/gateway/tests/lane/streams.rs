@@ -33,7 +33,7 @@ fn a_repeated_open_ends_the_stream_only_if_it_reached_a_later_epoch() {
     for (round, is_ended) in [(0, false), (1, false), (2, true)] {
         let mut rig = Rig::new();
         let before = rig.groups[0].stream;
-        rig.groups[0].reply(Reply::Opened { epoch: Epoch { config: 1, round } });
+        rig.groups[0].reply(Reply::Opened { epoch: Epoch { config: 1, round }, newest_writer: 0 });
         rig.pass(10);
         assert_eq!(rig.groups[0].stream != before, is_ended, "in round {round}");
     }
@@ -69,6 +69,22 @@ fn a_volume_whose_stream_is_closed_waits_or_says_that_it_was_turned_away() {
         }
         rig.groups[0].frozen = false;
         rig.settle();
+        assert_eq!(rig.state(), VolumeState::Serving);
+    }
+}
+
+#[test]
+fn a_volume_whose_receipt_is_refused_says_so_until_its_stream_opens() {
+    let mut rig = Rig::new();
+    for (closure, state) in
+        [(Closure::Behind, VolumeState::Doubted), (Closure::Reset, VolumeState::Waiting)]
+    {
+        rig.groups[0].frozen = true;
+        rig.groups[0].reply(Reply::Closed(closure));
+        rig.settle();
+        assert_eq!(rig.state(), state);
+        rig.groups[0].frozen = false;
+        rig.pass(1000);
         assert_eq!(rig.state(), VolumeState::Serving);
     }
 }

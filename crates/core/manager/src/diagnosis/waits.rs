@@ -10,6 +10,7 @@ use std::time::Duration;
 use holdfast_block::GroupId;
 use holdfast_map::{GatewayId, RateLimits};
 use holdfast_wire::catalog::Subject;
+use holdfast_wire::control;
 use holdfast_wire::traffic::VolumeTraffic;
 
 use super::some;
@@ -81,9 +82,23 @@ fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item 
         .then(|| format!("{} to copy the parents, in a flattening", gateway()));
     let of_merging = (history.merging.as_ref())
         .map(|it| format!("{} to free the space of old layers", some("group", &it.groups)));
-    [of_gateway, of_drives, awaited_by_handover(view, volume), of_flattening, of_merging]
-        .into_iter()
-        .flatten()
+    let of_migration = awaited_by_handover(view, volume).or(awaited_by_destination(view, volume));
+    [of_gateway, of_drives, of_migration, of_flattening, of_merging].into_iter().flatten()
+}
+
+/// Its QEMU does not start meanwhile.
+fn awaited_by_destination(view: View, volume: &VolumeRecord) -> Option<String> {
+    let id = volume.spec.id;
+    for visitor in volume.visits.visitors.iter().filter(|it| !it.is_invited) {
+        let host = view.map.gateways.get(&visitor.gateway)?;
+        let report = view.lane(host.lane_of(id)).and_then(|lane| lane.get(&id));
+        if report.is_some_and(|it| it.state == control::VolumeState::Waiting) {
+            let name = &host.info.name;
+            return Some(format!("`holdfast volume uri` to invite a migration to gateway {name}"));
+        }
+    }
+    (volume.visits.is_any_present() && !volume.visits.is_heard())
+        .then(|| format!("{} to hear of a migration's destination", gateway(view, volume)))
 }
 
 fn awaited_by_handover(view: View, volume: &VolumeRecord) -> Option<String> {
@@ -140,7 +155,12 @@ fn is_throttled(view: View, volume: &VolumeRecord, traffic: &VolumeTraffic) -> b
 
 fn is_short_of_memory(view: View, volume: &VolumeRecord) -> bool {
     let (_, report) = volumes::state(view, volume);
-    report.is_some_and(|it| it.state == holdfast_wire::control::VolumeState::ShortOfMemory)
+    report.is_some_and(|it| it.state == control::VolumeState::ShortOfMemory)
+}
+
+fn is_doubted(view: View, volume: &VolumeRecord) -> bool {
+    let (_, report) = volumes::state(view, volume);
+    report.is_some_and(|it| it.state == control::VolumeState::Doubted)
 }
 
 fn why_guests_wait(
@@ -153,6 +173,13 @@ fn why_guests_wait(
     let is_stalled = |id: &GroupId| view.map.groups.get(id).is_none_or(|it| !view.is_serving(it));
     if groups.iter().any(is_stalled) {
         ("a group is not serving".to_owned(), "See what is said of the groups.")
+    } else if !only_read && is_doubted(view, volume) {
+        let cause = format!(
+            "a group serves, but refuses {}, which has missed so many of its restarts that its saved \
+             writes cannot be checked",
+            gateway(view, volume)
+        );
+        (cause, "If that lasts, restart the gateway, unless drives were restored from images.")
     } else if !only_read && is_short_of_memory(view, volume) {
         let cause = format!("the shared memory of {} is full", gateway(view, volume));
         (

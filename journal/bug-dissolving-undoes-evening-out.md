@@ -13,7 +13,10 @@ that are no larger, or from an overfull drive. So a dissolving either lowers the
 
 **Tests.** `evening_out_does_not_undo_the_dissolving_of_a_copyset` lays out twelve drives that stand at the start of such a circle, and catches the planted bug `spare-copyset-is-fed`. The known bug's test became
 `a_fleet_that_more_than_doubles_comes_to_rest`, which now ends with exactly as many copysets as it may have.
-We also drew fleets of 6 to 16 drives, with heavy groups on too many random copysets. Before the fix, 19 of 3,669 went in circles. With it none of those did, and the drives ended as even. We have not yet run the fix at Harrowgate's size.
+We also drew fleets of 6 to 16 drives, with heavy groups on too many random copysets. Before the fix, 19 of 3,669 went in circles. With it none of those did, and the drives ended as even.
+
+At Harrowgate's size, `harrowgates_last_three_eventful_months` gathered a drained rack's copies into 4,500 copysets, and copied 19,951 groups' worth for that, where [it had been](copysets.md#a-year) 4,493 and 20,200. The fullest drive was at 1.05 of the mean, as before.
+We stopped that run in its ninth month, so growth by a fifth and the loss of a rack have been run with this fix only on 24 servers.
 
 **The cost.** While there are too many copysets, a drive that is short may stay so, if it could only be filled by feeding a spare one. Copysets whose groups fit nowhere else stay, as they did.
 

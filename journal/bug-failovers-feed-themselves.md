@@ -37,3 +37,14 @@ In one run with 6 MB/s into one server of six, `status` named the server, but co
 With real processes in network namespaces, the server was left out after 3 s and no group changed again. p99 went from 97 to 183 ms, but the host was so busy
 that this shows little. On a quiet machine, [six runs](bug-limping-witnesses.md) with a link of that speed each kept p99 within 1.2 times the calm's.
 The one bad run was on older code. [A likely cause](bug-thin-link-is-waited-for.md) has since been found and fixed.
+
+We then ran `scripts/bench-limps run --cases thin-link` 14 times on 32 cores with a load average of 25 to 115, which was all that we had. Eight runs were of `bee96b77`, and six had the next few fixes.
+Each time the right server, and nothing else, was left out within 3.5 to 4.7 s, and no group changed members more than twice. **But five runs missed the aim of twice the calm's p99.**
+
+| | Calm p99, ms | From 10 to 30 s, as a multiple of that |
+|---|--:|---|
+| A thin link | 19 to 500 | 0.2, 0.7, 1.0, 1.1, 1.2, 1.2, 1.5, 1.7, 1.9, 2.1, 2.4, 3.0, 4.6, 28 |
+| No fault, five runs afterwards | 26 to 77 | 0.5, 0.6, 1.0, 1.0, 1.4 |
+
+In the worst run the server was out after 3.7 s, but the four seconds of commits that had queued meanwhile had not drained half a minute later. The load does not wait for answers, and the host's load had just trebled. In the run with 4.6, p99 was
+back at the calm's after 7 s, and then rose with no further change of members. So we put the misses down to the host, but the runs with no fault varied less, and we have not shown it.

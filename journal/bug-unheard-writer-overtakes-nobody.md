@@ -54,3 +54,5 @@ A guest's flush would wait for them anyway. There is one more number in a fence,
 
 **Review.** A reviewer ran 273 random migrations of real QEMUs over NBD between three gateways, with restarts, forced attaches and managers down. All 79 stale guests were refused, and all 251 rightful writes succeeded.
 It checked the changed tests, and found two faults by reading, which are mended. A false date was believed as soon as it came, and so was sure to refuse some guest. And `status` did not name the wait for an invitation.
+
+After the review's two findings had been mended, the same script refused 31 more stale guests of 31, and all 115 rightful writes succeeded. Before the fix, it had let 5 of 14 write.

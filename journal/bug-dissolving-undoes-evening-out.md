@@ -16,7 +16,7 @@ that are no larger, or from an overfull drive. So a dissolving either lowers the
 We also drew fleets of 6 to 16 drives, with heavy groups on too many random copysets. Before the fix, 19 of 3,669 went in circles. With it none of those did, and the drives ended as even.
 
 At Harrowgate's size, `harrowgates_last_three_eventful_months` gathered a drained rack's copies into 4,500 copysets, and copied 19,951 groups' worth for that, where [it had been](copysets.md#a-year) 4,493 and 20,200. The fullest drive was at 1.05 of the mean, as before.
-We stopped that run in its ninth month, so growth by a fifth and the loss of a rack have been run with this fix only on 24 servers.
+Growth by a fifth ended with 5,100 copysets, as before, and the fullest drive at 1.06. We stopped the run there, so the loss of a rack has been run with this fix only on 24 servers.
 
 **The cost.** While there are too many copysets, a drive that is short may stay so, if it could only be filled by feeding a spare one. Copysets whose groups fit nowhere else stay, as they did.
 

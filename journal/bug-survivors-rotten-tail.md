@@ -58,7 +58,8 @@ that play such an image served stale data.
 
 **Tests.** The simulator's profile `sharedtails` has four plots: the third copy lacks the writes, has them, is destroyed, or is an old image. With `witness-marks-a-shared-tail`, 9 of the 10 seeds of the first plot lose a block.
 None of 400 seeds that the suite does not use failed. Unit tests catch `one-dropped-copy-is-believed`, `tail-that-was-served-is-undone` and `witness-objects-before-the-voters`. The known bug's unit test gave the witness an
-order that no primary gives there now, so that plot replaces it. The model has no part for this, and it has had no run on real processes.
+order that no primary gives there now, so that plot replaces it. The model has no part for this. On real processes, the outside check's story `cut-off-write-rots-on-two` gave errors in 3 runs of 3 before the
+fix, and in none of 3 after it.
 
 **The cost** is availability, as for a lone survivor, and it is a known issue of its own (`known_bug_two_copies_with_a_damaged_tail…`).
 
@@ -67,6 +68,8 @@ order that no primary gives there now, so that plot replaces it. The model has n
 - If the third copy is an old image too, the operator must take that drive out or accept a loss. Trusting it brings older blocks back.
 
 **The review** found that an epoch without a witness can serve reads of the tail and leave no trace. So the voters go back only if a drive that took no write was awaited in every config since the drop.
+It then ran 400 seeds in which the third copy was only cut off, with no wrong answer and no stall. Without restarts none of 100 lost a block. With a voter restarting as that copy returned, 32 of 300 did, as they would
+have before the fix. In about two thirds of those the other voter had begun to recruit the copy, which then no longer passed for whole. It now does.
 
 ## What is left
 
@@ -76,4 +79,5 @@ Each of these has a known bug's test. In all of them the group goes on with an u
 |---|---|
 | Two voters have no witness | Nobody reads their tail. They could do that themselves in every failover, but it can rot just afterwards, and no third drive holds it. |
 | The drive that goes dark is their witness | The block beneath is then spread over that drive and an old copy. Joining those takes a succession, which is the attempt that failed. |
+| A voter restarts while the two go back to the third copy, or the witness is replaced meanwhile | That copy is then counted before it has a vote, or nothing shows that the tail was never read. It was found too late to change how votes are judged. |
 | A lone survivor's recruit is full, and the write rots later | The recruit only checks the tail. It cannot wait for room, since nothing can be deleted until the group serves (promise L8). |

@@ -54,7 +54,9 @@ pub fn judge_shared(
     let lacks_some = |&&(drive, said): &&(DriveId, &ReplicaInfo)| {
         // An epoch without a witness may have served reads of the tail, and left no trace of that.
         let is_sound = successor::is_up_to_date(record, answers, drive, said, 1);
-        let is_whole = said.is_whole && said.head.epoch <= said.activated;
+        // A voter that was alone for a moment may have begun to recruit it.
+        let is_intact = said.is_whole || said.intact_through == Some(said.head);
+        let is_whole = is_intact && said.head.epoch <= said.activated;
         missing.contains(&drive) && is_sound && is_whole && said.head < own.head
     };
     match answers.iter().filter(lacks_some).max_by_key(|(_, said)| said.unbroken) {

@@ -69,7 +69,7 @@ fix, and in none of 3 after it.
 
 **The review** found that an epoch without a witness can serve reads of the tail and leave no trace. So the voters go back only if a drive that took no write was awaited in every config since the drop.
 It then ran 400 seeds in which the third copy was only cut off, with no wrong answer and no stall. Without restarts none of 100 lost a block. With a voter restarting as that copy returned, 32 of 300 did, as they would
-have before the fix. In about two thirds of those the other voter had begun to recruit the copy, which then no longer passed for whole. It now does.
+have before the fix. In about two thirds of those the other voter had begun to recruit the copy, which then no longer passed for whole. It now does, and 7 of the 300 still lose one.
 
 ## What is left
 

@@ -31,3 +31,5 @@ power. The planted bugs are `unwitnessed-drop-is-accepted-at-once` and `lost-con
 
 **The review** tried, by reading, to make the offer and the trimming of standbys undo each other, and to have the offer forget an earlier drop. Both held. It found that each offer looked at every drive, which
 would have taken seconds when a full fleet lost a rack. A manager now looks at 128.
+A second reading, once drives that have long been silent were offered too, found no fault. Such a drive erases nothing without a manager's release, and is trimmed like any standby. But if there is one, a drop without a
+witness always takes the extra round.

@@ -14,3 +14,5 @@ If the map is refused meanwhile, the same command rebuilds it.
 **The cost.** A needless `map rebuild` takes about two seconds longer to say so.
 
 **Tests.** `forks::a_rebuild_is_not_called_needless_before_every_running_drive_has_reported` failed before the fix, and catches the planted bug `rebuild-awaits-no-reports`.
+
+**The review,** by reading, found no fault. It tried a doubt and a refusal during the wait, and a repeat of the command. A map that keeps going in and out of use now keeps the command waiting.

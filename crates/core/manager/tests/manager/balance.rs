@@ -5,7 +5,7 @@ use holdfast_manager::api::{Duty, ErrorKind, Maintenance, Place, PlaceKind, Requ
 use holdfast_wire::control::DriveState;
 
 use crate::server::{DRIVE_BLOCKS, Server};
-use crate::world::{GRACE_S, World, assert_notes, assert_says};
+use crate::world::{GRACE_S, World, assert_notes, assert_says, create};
 
 fn place(kind: PlaceKind, name: &str) -> Place {
     Place { kind, name: name.to_owned() }
@@ -250,6 +250,32 @@ fn a_server_is_not_removed_until_it_has_lost_its_vote() {
     assert!(refusal.kind == ErrorKind::Unavailable && refusal.message.contains("votes"));
     world.run(10);
     world.call(0, remove).unwrap();
+}
+
+/// Two empty racks are removed and switched off, and a third server fails before the next election.
+#[test]
+#[should_panic(expected = "the managers wait for removed drives")]
+fn known_bug_an_empty_drive_that_is_not_draining_is_removed_with_its_vote() {
+    let goes_on = |is_draining: bool| {
+        let mut world = World::healthy(5, 5, 1);
+        let places = ["server3", "server4"].map(server);
+        for place in places.clone() {
+            world.call(0, Request::Drain { place }).unwrap();
+            world.run_until_balanced(300);
+        }
+        world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+        for place in places.clone().into_iter().filter(|_| !is_draining) {
+            world.call(0, Request::Undrain { place }).unwrap();
+        }
+        world.run(10);
+        let calls = places.map(|place| world.ask(0, Request::Remove { place }));
+        calls.into_iter().for_each(|call| drop(world.answer_soon(call).unwrap()));
+        world.servers[2..].iter_mut().for_each(|it| it.up = false);
+        world.run(GRACE_S + 20);
+        world.call(0, create("db", 1 << 30, 1)).is_ok()
+    };
+    assert!(goes_on(true), "the lack of a drain is not the cause");
+    assert!(goes_on(false), "the managers wait for removed drives");
 }
 
 #[test]

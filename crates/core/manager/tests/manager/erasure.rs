@@ -367,6 +367,32 @@ fn a_drive_that_was_let_go_is_waited_for_at_a_lost_block_only_while_it_may_have_
     }
 }
 
+/// Seven of a group's drives go dark in turn, and each copy is rebuilt. All but the first then return.
+#[test]
+#[should_panic(expected = "a merge would not wait for the drive")]
+fn known_bug_a_seventh_drive_that_is_let_go_makes_a_group_forget_the_first() {
+    let (mut world, group) = (World::healthy(4, 20, 1), GroupId(0));
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let mut dark = Vec::new();
+    for turn in 0..7 {
+        let server = servers_counted_in(&world, group)[turn % 3];
+        world.servers[server].bays[0].kept.insert(group);
+        world.servers[server].up = false;
+        world.run(GRACE_S + 20);
+        assert!(!world.groups()[0].lists(world.servers[server].bays[0].drive));
+        dark.push(server);
+    }
+    dark[1..].iter().for_each(|&server| world.servers[server].up = true);
+    world.run(10);
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    for server in servers_counted_in(&world, group) {
+        world.servers[server].bays[0].losses.push(Loss { group, volume, block: 3 });
+    }
+    world.run(3);
+    assert!(world.servers[dark[0]].bays[0].kept.contains(&group));
+    assert!(world.groups()[0].may_have_old_copies(), "a merge would not wait for the drive");
+}
+
 /// With half of the servers dark no member is added, so the drive cannot be taken back yet.
 #[test]
 fn nobody_is_told_to_overwrite_a_block_that_a_drive_which_was_let_go_may_have() {

@@ -10,8 +10,9 @@ use holdfast_map::{
     VersionVector, WriterId,
 };
 use holdfast_replica::{Claims, Shard};
-use holdfast_wire::catalog::{Entry, Inquiry, Question, Saved, Subject};
-use holdfast_wire::control::{CopyState, FromManager, Orders, ToManager};
+use holdfast_wire::catalog::{Answer, Entry, Inquiry, Question, Saved, Subject};
+use holdfast_wire::control::{CopyState, FromManager, Orders, Purge, ToManager};
+use holdfast_wire::peer::Gap;
 use holdfast_wire::{Message, Node};
 
 use crate::scrub::{GROUP, MANAGER};
@@ -146,6 +147,20 @@ impl Group {
         self.told.iter().any(|it| matches!(it, ToManager::Answer(..)))
     }
 
+    /// Whether the drive tells a rebuild that some volume has been deleted.
+    fn describes_a_delete(&mut self, server: usize) -> bool {
+        let question = Question::Catalog { group: GROUP, object: 0 };
+        let inquiry =
+            Inquiry { nonce: 2, drive: drive_id(server), question, embargo: Some(EMBARGO) };
+        self.tell(server, FromManager::Inquiry(inquiry));
+        self.run();
+        let part = std::mem::take(&mut self.told).into_iter().find_map(|it| match it {
+            ToManager::Answer(_, Answer::Catalog(part)) => Some(part),
+            _ => None,
+        });
+        part.unwrap().fences.iter().any(|(_, fence)| fence.holder.is_nobody())
+    }
+
     fn save(&mut self, volume: u64) -> Option<Saved> {
         let subject = Subject::Volume(VolumeId(volume));
         let entry = Entry { subject, version: THEIRS.revision, bytes: vec![1].into() };
@@ -203,4 +218,16 @@ fn an_embargoed_drive_takes_no_part_in_a_failover_until_the_map_is_rebuilt() {
     group.route.map_version = Some(REBUILT);
     group.send_route(PRIMARY);
     assert!(group.serves());
+}
+
+/// The delete was noted before the embargo, and its command will fail. The rebuilt map has the volume.
+#[test]
+#[should_panic(expected = "a volume of the rebuilt map is erased")]
+fn known_bug_a_delete_that_fails_during_a_rebuild_erases_part_of_its_volume() {
+    let mut group = Group::serving();
+    group.embargo_the_followers();
+    assert!(!group.describes_a_delete(1));
+    let purge = Purge { volume: VolumeId(1), gap: Gap::of(VolumeId(1)) };
+    group.order(PRIMARY, Orders { purges: vec![(GROUP, purge)], ..Orders::default() });
+    assert!(!group.describes_a_delete(1), "a volume of the rebuilt map is erased");
 }

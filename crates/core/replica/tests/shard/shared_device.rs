@@ -26,6 +26,8 @@ struct Rig {
     writers: Vec<usize>,
     /// This server's path to the device is down, so its requests fail at once.
     unplugged: Option<usize>,
+    /// This server's readings of the mark fail, and nothing else does.
+    blind: Option<usize>,
 }
 
 fn started(server: usize) -> Shard {
@@ -42,6 +44,7 @@ impl Rig {
             servers: BOTH.map(started),
             writers: Vec::new(),
             unplugged: None,
+            blind: None,
         }
     }
 
@@ -71,7 +74,8 @@ impl Rig {
     }
 
     fn carry_out(&mut self, server: usize, request: Request) {
-        if self.unplugged == Some(server) {
+        let reads_mark = matches!(request.operation, Operation::Read { block: OWNER_ADDRESS, .. });
+        if self.unplugged == Some(server) || (reads_mark && self.blind == Some(server)) {
             let mut nowhere = SimDrive::new(BLOCKS, SimConfig::default());
             nowhere.set_faults(Faults::dead());
             nowhere.submit(self.now, request);
@@ -270,5 +274,41 @@ fn a_request_that_ends_after_its_lease_counts_only_if_the_lease_is_renewed() {
 fn known_bug_a_write_that_is_held_up_outlasts_its_lease() {
     for rig in (0..100).filter_map(|after| Rig::held_up(after, &[1])) {
         assert_eq!(rig.writers, [0, 1], "it lands in the other server's store");
+    }
+}
+
+/// It takes that for a bad sector, which must not cost the drive.
+#[test]
+#[should_panic(expected = "both servers have the device open")]
+fn known_bug_an_owner_that_cannot_read_its_mark_misses_a_claim() {
+    let mut rig = Rig::in_use();
+    rig.blind = Some(0);
+    rig.run(&BOTH, 30 * TURNS_A_SECOND);
+    assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+}
+
+/// To the second, the mark looks like its own from before a restart.
+#[test]
+#[should_panic(expected = "both servers have the device open")]
+fn known_bug_two_servers_under_one_name_both_keep_a_device() {
+    let mut rig = Rig::in_use();
+    rig.servers[1] = shard_on("a", &Claims::default(), 1);
+    rig.servers[1].add_drive("shared".into(), BLOCKS, Default::default());
+    rig.run(&BOTH, 30 * TURNS_A_SECOND);
+    assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+}
+
+/// The second has found no mark, and writes its own only when the first has opened the drive.
+#[test]
+#[should_panic(expected = "both servers have the device open")]
+fn known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment() {
+    for pause in 1..30 {
+        let mut rig = Rig::new(formatted(1));
+        rig.run(&[1], pause);
+        rig.run(&[0], TURNS_A_SECOND + 10);
+        for _ in 0..TURNS_A_SECOND {
+            rig.run(&BOTH, 1);
+            assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+        }
     }
 }

@@ -15,7 +15,9 @@ The note also makes a move back to such a drive wait for a verification. A chang
 
 **The cost.** A group with a lost block merges nothing more while such a drive is dark, and `status` says so. The first damage after a drive has been released costs its group one change of its record. No format changed.
 
-**Its limits.** A record notes the last six such drives. One that was taken for failed or replaced is not waited for.
+**Its limits.** A drive that was taken for failed or replaced is not waited for. And a record notes only the last six such drives, which is an open bug.
+In `known_bug_a_seventh_drive_that_is_let_go_makes_a_group_forget_the_first`, seven go dark in turn and the last six return, after which the record says that no old copy is left.
+A longer list only moves the limit, and every route carries it. A fix must make the record say that it has forgotten a drive, which changes its format. We have not built that.
 
 **The review**, by reading, found no wait without end and no note that is dropped too soon. It found that a copy which is [left alone](bug-discard-erases-the-last-copy.md) leaves the record while its drive is up, and so was
 not noted. It now is (`left-alone-copy-is-not-waited-for`).

@@ -30,9 +30,17 @@ was paused after it had found no mark took the drive without looking again. Both
 **The cost.** Drive format 8. One read a second on each drive, and one more at a start. A drive that has moved, or whose server was renamed,
 starts 10 s late. A drive that takes over 5 s for every read serves nothing.
 
-**What remains.** A write can be held up for longer than the lease, as below. Two
-servers that start together on a new, empty device can both write for a second before they stop. An owner that can read all but its mark goes
-on. Two servers under one name count as one owner. None of this has run on a real shared device.
+**What remains.** A write can be held up for longer than the lease, as below, and there are three more ways to share a device. None of this has run on a real shared device.
+
+## Three more ways to share a device
+
+These are open, and we have built no fix for any. Each test ends with both servers having the store open.
+
+| Test | Why it happens | What a fix needs |
+|---|---|---|
+| `known_bug_two_servers_under_one_name_both_keep_a_device` | The mark holds only the server's id, which comes from its name. | A mark that names the process. That changes the format, and every restart would wait 10 s, unless the owner could be shown to have ended. |
+| `known_bug_an_owner_that_cannot_read_its_mark_misses_a_claim` | The owner takes the error for a bad sector, and renews its lease. The fault must be in its own path, since the claimant has to read its claim back. | A second mark, which changes the format. To stop instead would let one bad sector cost the drive. |
+| `known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment` | A server that finds no mark waits for nobody. The other sees that only at its next reading. | A wait before the first use of every new drive. The drive held no data before, but may have been given its first copies by then. |
 
 ## An owner that could not reach the device
 

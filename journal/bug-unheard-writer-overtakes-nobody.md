@@ -37,6 +37,10 @@ The owner has a writer's date recorded only when it has heard of a later one. An
 A hostile owner can name a date that is yet to come. A gateway believes none that is later than the date at which it got the volume. So that volume's groups are of no help
 until the date has come. A destination is refused only if it comes just as the owner restarts, or the volume is forced across.
 
+**That is an open bug.** A group keeps only the latest date, so a false one hides every true one, and the second rule then does nothing for that group.
+`known_bug_a_false_date_from_a_former_owner_hides_a_later_writer` shows a stale guest that goes on. Groups would have to refuse a date beyond one that managers have put into the permit,
+which changes the wire protocol. We have not built that.
+
 **Tests.** `migration::a_guest_that_writes_unknown_to_the_managers…` plays the first two ways with real QEMUs, and `a_destination_does_not_start_until_it_is_invited…` the others.
 
 | Test | Planted bugs that it catches |

@@ -41,7 +41,9 @@ not serve, and kept running its copies' roles. It now fails, with a message that
 ## Limits that remained
 
 - A drive that is counted at once, to give a lone survivor its second copy, may use up its last notes while it catches up. Its
-  group then waits until the other copy returns or the drive has room. Read, not reproduced.
+  group then waits until the other copy returns or the drive has room. These notes are now called rows of metadata, and the bug is open:
+  `known_bug_a_counted_recruit_runs_out_of_rows_of_metadata` shows such a copy take the last row and never finish. That its group waits is by reading, and a recruit that
+  takes long may now become a witness instead. A fix must know how many fences are to come before it chooses the recruit, which changes the protocol. We have not built one.
 - Two paths to one device, on *different* threads or servers, both write to it until the later displaces the earlier. This has since been fixed for [threads](bug-two-paths-to-one-drive.md) and for [servers](bug-two-servers-share-a-device.md).
 - When a gateway shows that a group lacks saved writes, only that lane is refused. Other gateways' volumes are served. This has [since been fixed](bug-group-forgets-that-it-is-behind.md).
 

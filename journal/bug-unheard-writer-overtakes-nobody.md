@@ -34,12 +34,13 @@ The owner has a writer's date recorded only when it has heard of a later one. An
 | Tell only one group | The write would wait for a group that it does not touch. |
 | Name every writer to the groups, with or without a visitor | Each boot would open its streams twice, and so would each migration, within its pause. |
 
-A hostile owner can name a date that is yet to come. A gateway believes none that is later than the date at which it got the volume. So that volume's groups are of no help
-until the date has come. A destination is refused only if it comes just as the owner restarts, or the volume is forced across.
+**A false date.** At first a hostile owner could name a date that was yet to come. A group keeps only the latest, so until it came it hid every true one, and a stale guest went on.
+Once it had come, it overtook a rightful destination. Now a permit carries the date of its grant, and a group takes any later one for that. An honest gateway gets each permit with its grant, so it loses nothing.
+A hostile one can claim only what it could have told the managers while it had the volume. We cut the date down and do not refuse the stream, so that no guest waits if a rebuilt map has an earlier date.
+For such a map, a gateway still believes no date that is later than the one at which it got the volume. The cost is one more number in a permit.
 
-**That is an open bug.** A group keeps only the latest date, so a false one hides every true one, and the second rule then does nothing for that group.
-`known_bug_a_false_date_from_a_former_owner_hides_a_later_writer` shows a stale guest that goes on. Groups would have to refuse a date beyond one that managers have put into the permit,
-which changes the wire protocol. We have not built that.
+The test that showed the bug wrote the false date straight into a scripted group, where no check can be. Its successor, `a_false_date_from_a_former_owner_hides_no_later_writer` in the fuzzer's crate,
+names it to real shards under a real manager's permits. It catches the planted bug `false-date-is-saved`.
 
 **Tests.** `migration::a_guest_that_writes_unknown_to_the_managers…` plays the first two ways with real QEMUs, and `a_destination_does_not_start_until_it_is_invited…` the others.
 

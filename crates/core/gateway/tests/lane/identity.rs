@@ -748,26 +748,6 @@ fn a_date_that_is_yet_to_come_is_not_believed_of_a_group() {
     assert_eq!(step(&rig), Some(Move::Yield));
 }
 
-/// A group keeps only the latest date, so a hostile former owner's false one hides every true one.
-#[test]
-#[should_panic(expected = "a stale guest goes on")]
-fn known_bug_a_false_date_from_a_former_owner_hides_a_later_writer() {
-    for (false_date, complaint) in
-        [(0, "the date is not the cause"), (1 << 40, "a stale guest goes on")]
-    {
-        let mut owner = cut_off_source();
-        owner.groups[0].newest_writer = false_date;
-        boot_a_second_guest(&mut owner);
-        let mut rig = with_arrival(Origin::Local(NEWCOMER));
-        rig.groups[0].newest_writer = owner.groups[0].newest_writer;
-        change_visits(&mut rig, |grant| {
-            (grant.generation, grant.visiting, grant.visits.visitors) = (3, None, vec![]);
-            grant.visits.terms = Terms { first: 3, current: 3, previous: None };
-        });
-        assert!(rig.ask(write(FAR, 2)) == SUPERSEDED, "{complaint}");
-    }
-}
-
 /// The lane plays the visitor, and then the owner.
 #[test]
 fn a_destination_is_not_greeted_until_the_owner_has_heard_of_it() {

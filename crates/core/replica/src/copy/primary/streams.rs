@@ -48,7 +48,8 @@ impl Opening {
                 id,
                 saved,
                 handed_over,
-                newest_writer,
+                // A later date is false. It would hide the next owners' writers, and refuse their destinations.
+                newest_writer: newest_writer.min(scope.date),
                 scope: scope.clone(),
                 stripe: permit.stripe_in(id.group)?,
             }),

@@ -15,9 +15,13 @@ The note also makes a move back to such a drive wait for a verification. A chang
 
 **The cost.** A group with a lost block merges nothing more while such a drive is dark, and `status` says so. The first damage after a drive has been released costs its group one change of its record. No format changed.
 
-**Its limits.** A drive that was taken for failed or replaced is not waited for. And a record notes only the last six such drives, which is an open bug.
-In `known_bug_a_seventh_drive_that_is_let_go_makes_a_group_forget_the_first`, seven go dark in turn and the last six return, after which the record says that no old copy is left.
-A longer list only moves the limit, and every route carries it. A fix must make the record say that it has forgotten a drive, which changes its format. We have not built that.
+**Its limits.** A drive that was taken for failed or replaced is not waited for.
+
+**A seventh drive.** A record notes only six such drives, since every route carries it. When seven went dark in turn and the last six returned, it said that no old copy was left.
+Now a full list means that some may be missing. As places in it come free, managers refill them with any drive of the cluster that is away or reports a copy, so a shorter list is complete.
+No format changed. The cost is that such a group may wait at a lost block for a dark drive that never had it, which `status` names and `holdfast remove` gives up.
+While the list is still full, a drive that is left out of it is not named by `status` or by a decision to trust a survivor, and a move back to it waits for no verification.
+`a_seventh_drive_that_is_let_go_does_not_make_a_group_forget_the_first` failed before the fix, and catches `seventh-drive-is-forgotten`.
 
 **The review**, by reading, found no wait without end and no note that is dropped too soon. It found that a copy which is [left alone](bug-discard-erases-the-last-copy.md) leaves the record while its drive is up, and so was
 not noted. It now is (`left-alone-copy-is-not-waited-for`).

@@ -79,6 +79,7 @@ pub struct GroupRecord {
     pub overruled: Vec<Overruled>,
     /// The last few drives that were away or left alone when they were taken off the record, and may still have
     /// their copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
+    /// Only a full list can lack one, so it is refilled with any drive that may have a copy, until none is left out.
     pub let_go: Vec<DriveId>,
 }
 

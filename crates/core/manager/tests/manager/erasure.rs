@@ -369,8 +369,7 @@ fn a_drive_that_was_let_go_is_waited_for_at_a_lost_block_only_while_it_may_have_
 
 /// Seven of a group's drives go dark in turn, and each copy is rebuilt. All but the first then return.
 #[test]
-#[should_panic(expected = "a merge would not wait for the drive")]
-fn known_bug_a_seventh_drive_that_is_let_go_makes_a_group_forget_the_first() {
+fn a_seventh_drive_that_is_let_go_does_not_make_a_group_forget_the_first() {
     let (mut world, group) = (World::healthy(4, 20, 1), GroupId(0));
     world.call(0, Request::PauseBalancer { paused: true }).unwrap();
     let mut dark = Vec::new();
@@ -391,6 +390,15 @@ fn known_bug_a_seventh_drive_that_is_let_go_makes_a_group_forget_the_first() {
     world.run(3);
     assert!(world.servers[dark[0]].bays[0].kept.contains(&group));
     assert!(world.groups()[0].may_have_old_copies(), "a merge would not wait for the drive");
+
+    // The others are asked and released, and the first is still named. The wait ends once it is too.
+    dark[1..].iter().for_each(|&server| world.servers[server].bays[0].kept.clear());
+    world.run(10);
+    assert_eq!(world.groups()[0].let_go, [world.servers[dark[0]].bays[0].drive]);
+    let place = Place { kind: PlaceKind::Drive, name: world.groups()[0].let_go[0].to_string() };
+    world.call(0, Request::Remove { place }).unwrap();
+    world.run(3);
+    assert!(!world.groups()[0].may_have_old_copies(), "a merge would wait for ever");
 }
 
 /// With half of the servers dark no member is added, so the drive cannot be taken back yet.

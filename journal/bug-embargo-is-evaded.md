@@ -18,7 +18,14 @@ and every later entry must pass such a drive. A fence only follows a change that
 fails in this way may have erased a part of its volume, which then gives errors until the delete is repeated.
 
 **That is an open bug.** In `known_bug_a_delete_that_fails_during_a_rebuild_erases_part_of_its_volume`, a follower describes no delete, and then takes one from a primary that the rebuild cannot reach.
-Only a volume that somebody has asked to delete is harmed. A follower cannot refuse one operation of its primary's without ending the epoch, so a fix changes the protocol. We have not built one.
+Only a volume that somebody has asked to delete is harmed. We built two fixes, and undid both.
+
+| What we built | How it failed |
+|---|---|
+| An embargoed follower refuses an operation that deletes a volume, which ends the epoch. | Both followers refused, but the primary had applied the delete to its own copy. The group peered, and the sync gave it to both. The test failed as before. To refuse the sync too would stop the group's other volumes, and the primary's copy would still bring the delete after the rebuild. |
+| Managers order no purge until the delete's entry has been saved, which an embargo would prevent. | A volume whose groups can save nothing could no longer be deleted, and that is how a full group gets room to serve again. `a_volume_whose_groups_save_nothing_can_still_be_detached_and_purged` failed, and so did `one_gap_proves_a_delete_and_one_fence_exposes_an_old_record`. |
+
+An exception for full groups would make the second narrow the bug, but not end it. We have not built that, nor a delete in two rounds, in which a group's copies all save the intent before any erases.
 
 **On real processes** we tried six times to reach the third way in the old code, with three servers, and failed. Each time the embargo reached the primary first, by some other group in which its drive was a follower.
 The other two ways were not tried there.

@@ -41,6 +41,7 @@ For such a map, a gateway still believes no date that is later than the one at w
 
 The test that showed the bug wrote the false date straight into a scripted group, where no check can be. Its successor, `a_false_date_from_a_former_owner_hides_no_later_writer` in the fuzzer's crate,
 names it to real shards under a real manager's permits. It catches the planted bug `false-date-is-saved`.
+Two reviewers read the fix and found no hole. No single test now follows a false date all the way to a guest.
 
 **Tests.** `migration::a_guest_that_writes_unknown_to_the_managers…` plays the first two ways with real QEMUs, and `a_destination_does_not_start_until_it_is_invited…` the others.
 

@@ -41,9 +41,22 @@ Under a second later they dropped s5 for its probation, although s4 had been con
 **The fix.** If the copy on probation is counted, and so is another limper that has been counted for longer, the probation passes to that one. It does not if the first is over four times as grave.
 The scripted test is `a_copy_that_was_called_back_is_not_dropped_again_beside_another_limper`, with the planted bug `recalled-copy-is-dropped-again`. The simulator's test is unchanged.
 
-**The cost.** Of two limpers that are less than four times apart, such a group may keep the graver. A copy that is called back can still be dropped again before the other is convicted.
+**The cost.** Of two limpers that are less than four times apart, such a group may keep the graver.
 
 **The review** of this fix and the one before was by reading only. It looked for a probation that passes to and fro, and found none.
+
+## It was dropped again before the other was convicted
+
+**How it showed.** In seed 34 of `strained`, once other fixes had reshuffled it, and in 6 of 59 fresh seeds of that story. A group changed members four times, where three are allowed.
+
+**The cause.** A follower took the lead from the server behind the thin link, and called back the copy on probation. Under a second later it dropped that copy again, since managers had yet to convict the other. They did so two seconds later, and both changes had to be repeated.
+
+**The fix.** A primary does not undo the change that called such a copy back, by dropping it for its probation or by handing the lead back, until managers could have judged the other. That is 6.4 s, or until the record changes for any other reason.
+A copy that holds writes up is still dropped as any slow one is. The test is `a_copy_that_was_called_back_stays_until_managers_could_have_judged_the_other`, with the planted bug `recall-is-undone-at-once`. The simulator's test is unchanged.
+
+**The cost.** After a needless takeover, a group waits for a mild limper for up to 6.4 s longer. No format changed.
+
+**What is left.** One of those 59 seeds, 1366, still fails, in another way. The copy behind the thin link is dropped for being late, catches up, is counted, and is dropped again, all before it is convicted. That costs two short pauses.
 
 ## A cured server's drives were convicted on its old evidence
 

@@ -707,6 +707,35 @@ fn a_limping_copy_is_waited_for_until_a_witness_can_take_its_place_or_it_is_stuc
     assert_eq!(proposal_beside_a_slow_copy(2000, true), Some(vec![A, B]));
 }
 
+/// `B` led the group, and has been replaced without being dropped. Managers have yet to say that it limps.
+#[test]
+fn a_copy_that_was_called_back_stays_until_managers_could_have_judged_the_other() {
+    let mut rig = Rig::new(&[A, B, C]);
+    let record = &mut rig.it.route.record;
+    (record.on_probation, record.excused) = (Some(C), vec![C]);
+    record.members.swap(0, 1);
+    record.members[2].counted_since = Some(record.config);
+    let mut roster = Roster::new(&rig.it.cx());
+    let waited = (1..=100).find_map(|tenths| {
+        rig.it.pass(Duration::from_millis(100));
+        for _ in 0..2 {
+            roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+            for (drive, body) in rig.it.sent() {
+                let Body::Poll { nonce, .. } = body else { continue };
+                let answer = Answer { drive, incarnation: None, info: ReplicaInfo::default() };
+                roster.handle_answer(&mut rig.it.cx(), &mut rig.sequencer, nonce, answer);
+            }
+            if let Some(proposed) = rig.it.proposed() {
+                return Some((tenths, proposed));
+            }
+        }
+        None
+    });
+    let (tenths, proposed) = waited.expect("it is counted for ever");
+    assert!((64..80).contains(&tenths), "the change was undone after {tenths} tenths of a second");
+    assert_eq!(proposed, (vec![A, B], vec![W]));
+}
+
 /// `C` takes `millis` over one write, while the roster ticks. Gives what managers are told of it.
 fn report_on_one_wait(rig: &mut Rig, millis: u32) -> Lateness {
     let mut roster = Roster::new(&rig.it.cx());

@@ -161,6 +161,47 @@ fn a_witness_is_whole_only_once_the_writes_over_its_gap_are_settled() {
     assert!(rig.can_take_back(0, EPOCH.at(1)), "it was whole beneath this write");
 }
 
+/// The group peers, and the witness's catch-up goes on meanwhile. Its last write is in that attempt's history.
+fn catches_up_while_peering(witness: &mut Rig, base: Option<Version>) {
+    witness.write(2, BEFORE.at(7));
+    witness.write(2, EPOCH.at(1));
+    (witness.oldest_listing, _) = (None, witness.source.insert(2, EPOCH.at(2)));
+    let lineage = in_the_background().lineage.extended_to(EPOCH.at(2));
+    let follow = Follow { lineage, base, settled: EPOCH.at(1), ..in_the_background() };
+    witness.follow(Epoch { round: 2, ..EPOCH }, follow);
+    assert!(!witness.ack.owes_delta, "the group waits for ever");
+}
+
+fn witnesses_that_catch_up_while_peering() -> [Rig; 2] {
+    [(Rig::replacing(), None), (Rig::with_a_gap(), Some(BEFORE.at(7)))].map(
+        |(mut witness, base)| {
+            catches_up_while_peering(&mut witness, base);
+            witness
+        },
+    )
+}
+
+/// The attempt fails, and the last write is cut off after all.
+#[test]
+fn a_witness_that_catches_up_while_peering_keeps_the_block_beneath() {
+    for mut witness in witnesses_that_catch_up_while_peering() {
+        assert!(witness.can_take_back(2, EPOCH.at(1)), "a saved block is lost");
+        assert_eq!(witness.block(2), zeroed(EPOCH.at(1)));
+        assert!(witness.base() == Some(BEFORE.at(7)) && !witness.info().is_whole);
+    }
+}
+
+/// No guest need write anything.
+#[test]
+fn a_catch_up_that_waited_for_the_peering_ends_once_the_group_serves() {
+    let [mut standby, mut member] = witnesses_that_catch_up_while_peering();
+    for witness in [&mut standby, &mut member] {
+        witness.append(Operation::Nothing, EPOCH.at(2));
+        assert!(!witness.can_take_back(2, EPOCH.at(1)));
+    }
+    assert!(standby.base() == Some(BASE) && member.info().is_whole);
+}
+
 /// While the group peers, nothing can be settled. The write agrees with the source, so no pull replaces it.
 #[test]
 fn a_write_over_a_gap_is_final_once_the_drive_claims_to_have_filled_it() {

@@ -54,8 +54,31 @@ its writes back did not look at what it had uncovered, and so could forget a mar
 
 ## A gap that is filled while the group peers
 
-This is still open (`known_bug_a_witness_that_fills_its_gap_while_peering…`). Nothing can be settled while a group peers. So a witness that fills its gap then makes all its unsettled writes final, even where the block beneath
-is newer than its gap. If that attempt fails, such a write is cut off after all, and the counted copies are destroyed before another witness has widened its delta, that block reads as an error. It is never stale.
+This is narrowed, but still open. Nothing can be settled while a group peers. So a witness that filled its gap then made all its unsettled writes final. If that attempt fails, such a write is cut off
+after all, and the counted copies are destroyed before another witness has widened its delta, the block beneath reads as an error. It is never stale.
 
-Waiting would stop the peering for good, and keeping every block beneath serves stale data, as `gap-is-filled-beneath-a-write` shows. A fix must read the version beneath each write, and make only those final that lie over the gap.
-The store can settle only a prefix of a tail, and that was not tried.
+**What is fixed.** The group does not wait for a widening, or for a witness's catch-up in the background. Those waited for their writes to be settled only if the epoch had begun to serve. Now they also
+wait while it peers, provided that the drive has a gap and unsettled writes. It happened 114 times in 955 seeds of the profiles `witness`, `tails`, `twolost`, `succession` and `mixed`.
+The tests are `a_witness_that_catches_up_while_peering…` and `a_catch_up_that_waited_for_the_peering…`, and the planted bug is `gap-is-filled-while-peering`. With the fix, 300 seeds of each of those profiles passed.
+
+**Its cost.** Such a sync ends when the group serves, and not before. If that attempt fails, the next one compares those blocks again, and until then the group still needs the earlier witness. No format changed.
+
+**What is open.** Three syncs cannot wait, because the group waits for them: a lone survivor's delta from an earlier base, a recruit's, and a successor's. They still make the whole tail final.
+The model's `FillGap { is_awaited: true }` is that step. There are two cases, each with a test named `known_bug_a_witness_that_fills_its_gap_while_peering…`:
+
+| The block beneath the write | The test ends in |
+|---|---|
+| Is newer than the gap, so the witness had it | `gives_up_the_block_beneath` |
+| Is older, so only other drives have it | `hides_the_old_copys_block` |
+
+**The attempt that failed.** Before such a sync ended, the drive read the version of each block beneath its whole tail (`read_as_of` zero). It settled the tail as far as the last write that lay over a block no newer
+than the delta's base, and repeated that until none was left. That took about 50 lines and no change of format. It passed the first of those tests, all the crate's others, and the 955 seeds. We took it out for two reasons.
+
+- **It served a stale block.** A tail can hold a block from an abandoned sync that is older than the cut-off write beneath it. The lowest version is then newer than the gap, while the write on top still
+  lies over the gap. Taking that write back uncovered an old block on a copy that called itself whole. `a_write_over_a_gap_is_final_even_if_a_newer_block_lies_further_down` shows it, and no seed did. A second
+  read, as of the base, might close that hole. We did not build it.
+- **It cannot end the bug.** It does nothing for the second case. And the store settles only a prefix, so one write over the gap takes all the earlier ones with it. In those seeds 84 such syncs met 854 blocks with
+  unsettled writes. Beneath 418 the block was newer than the gap, and 242 were kept.
+
+A whole fix would fetch the true block beneath each such write from the source, and store it beneath the tail. No pull can ask a whole copy for that, and no record of the store's journal can put it there. So it changes both
+the wire protocol and the drive's format. That has not been tried.

@@ -44,9 +44,9 @@ pub enum Step {
     Witness,
     /// Its pulls for the gap are done. They pass over a block that a write has touched.
     Fetch,
-    /// While the group peers it cannot wait, and gives up the blocks beneath.
+    /// If the group cannot serve without it, it cannot wait, and gives up the blocks beneath.
     FillGap {
-        is_peering: bool,
+        is_awaited: bool,
     },
     Settle(usize),
 }
@@ -162,14 +162,14 @@ impl Undo {
                 }
                 state.fetched_at = state.fetched_at.or(Some(state.numbered));
             }
-            Step::FillGap { is_peering } => {
+            Step::FillGap { is_awaited } => {
                 let at = state.fetched_at.take()?;
                 require(
                     at <= state.settled
-                        || is_peering
+                        || is_awaited
                         || !self.obeys(Rule::FillingWaitsUntilSettled),
                 )?;
-                state.has_missed_any |= is_peering;
+                state.has_missed_any |= is_awaited;
                 if self.obeys(Rule::GapsAreFilledForGood) {
                     state.finalise(at);
                 }
@@ -205,7 +205,7 @@ impl Model for Undo {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::Apply, Step::Miss, Step::Pull, Step::Seal, Step::Witness, Step::Fetch]);
-        steps.extend([false, true].map(|is_peering| Step::FillGap { is_peering }));
+        steps.extend([false, true].map(|is_awaited| Step::FillGap { is_awaited }));
         steps.extend((1..=WRITES).map(Step::Settle));
     }
 

@@ -346,3 +346,45 @@ fn a_witness_that_uncovers_a_marker_knows_of_its_damage_again() {
     rig.follow(Epoch { round: 2, ..EPOCH }, Follow { lineage, ..follow });
     assert!(rig.block(2).content == Content::Lost && !rig.member.damage.is_empty());
 }
+
+/// Block 1 has three layers: a cut-off write that is final, the block that an abandoned sync put in its
+/// place, and a write of this witness's term. It lacks the saved write that came between the last two.
+#[test]
+fn a_write_over_a_gap_is_final_even_if_a_newer_block_lies_further_down() {
+    let mut rig = Rig::copy();
+    rig.recount(&[B], &[A]);
+    let (epoch, follow) = (|round| Epoch { round, ..EPOCH }, in_the_background());
+    let blocks = vec![(1, zeroed(BEFORE.at(9)))];
+    rig.it.cx().submit(Change::Restore { object: OBJECT, blocks }, None).unwrap();
+    (rig.source, rig.source_head) = ([(0, BASE), (1, BEFORE.at(6))].into(), Version::MAX);
+    let lineage = Lineage::default().extended_to(BEFORE.at(6));
+    rig.follow(epoch(1), Follow { lineage, background: false, ..follow.clone() });
+    assert_eq!(rig.block(1), zeroed(BEFORE.at(6)));
+
+    (rig.source_head, rig.oldest_listing) = (Version::ZERO, Some(BEFORE.at(7)));
+    rig.source.insert(1, BEFORE.at(7));
+    rig.follow(epoch(2), Follow { base: Some(BEFORE.at(7)), ..follow.clone() });
+    rig.write(1, Version::ZERO);
+
+    (rig.oldest_listing, _) = (None, rig.source.insert(1, epoch(2).at(1)));
+    let lineage = follow.lineage.clone().extended_to(epoch(2).at(1));
+    rig.follow(epoch(3), Follow { lineage, background: false, ..follow });
+    assert!(rig.ack.ready);
+    rig.can_take_back(1, BEFORE.at(7));
+    assert_eq!(rig.block(1), zeroed(epoch(2).at(1)), "a stale block is uncovered");
+}
+
+/// The witness is given an earlier base while the group peers, and its first write to a block is then cut
+/// off. The old copy has the block beneath, and nothing was written to it in the gap.
+#[test]
+#[should_panic(expected = "a saved block is lost")]
+fn known_bug_a_witness_that_fills_its_gap_while_peering_hides_the_old_copys_block() {
+    let mut witness = Rig::with_a_gap();
+    witness.write(0, BEFORE.at(7));
+    (witness.oldest_listing, _) = (None, witness.source.insert(0, EPOCH.at(1)));
+    let lineage = in_the_background().lineage.extended_to(EPOCH.at(1));
+    let follow = Follow { lineage, base: Some(BASE), ..in_the_background() };
+    witness.follow(Epoch { round: 2, ..EPOCH }, follow);
+    let block = witness.joined_to_an_old_copy(BEFORE.at(7)).block(0);
+    assert_eq!(block, zeroed(BASE), "a saved block is lost");
+}

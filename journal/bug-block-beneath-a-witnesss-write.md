@@ -61,7 +61,11 @@ after all, and the counted copies are destroyed before another witness has widen
 wait while it peers, provided that the drive has a gap and unsettled writes. It happened 114 times in 955 seeds of the profiles `witness`, `tails`, `twolost`, `succession` and `mixed`.
 The tests are `a_witness_that_catches_up_while_peering…` and `a_catch_up_that_waited_for_the_peering…`, and the planted bug is `gap-is-filled-while-peering`. With the fix, 300 seeds of each of those profiles passed.
 
-**Its cost.** Such a sync ends when the group serves, and not before. If that attempt fails, the next one compares those blocks again, and until then the group still needs the earlier witness. No format changed.
+**Its cost.** Such a sync ends when the group serves, and not before. If that attempt fails, the next one compares those blocks again. Until then the group still needs the earlier witness, or the old copy.
+So if a peering is held up, and that drive is destroyed along with the counted copies, the group needs an operator although this witness has pulled all the data. A catch-up always had that window,
+and it is now longer by the rest of the peering. No format changed.
+
+**Its review** looked for a peering that waits for such a sync, and for a wait that an idle group never ends, and found neither. It ran 300 new seeds of each of eight profiles, and none failed. It found the longer window.
 
 **What is open.** Three syncs cannot wait, because the group waits for them: a lone survivor's delta from an earlier base, a recruit's, and a successor's. They still make the whole tail final.
 The model's `FillGap { is_awaited: true }` is that step. There are two cases, each with a test named `known_bug_a_witness_that_fills_its_gap_while_peering…`:

@@ -27,6 +27,11 @@ const ROOM_FOR_A_WRITE: u64 = 2 * MAX_WRITE_BLOCKS as u64;
 /// Each is enough for several trims, which give back more than they took.
 const LAST_BLOCKS: u64 = 4;
 
+/// The most of a reserve that resends and syncs share: 256 MiB.
+const MOST_SHARED: u64 = 1 << 16;
+/// What a large drive's reserve has besides: 2 GiB. A tail is at most about 9 MiB.
+const MOST_FOR_TAILS: u64 = 1 << 19;
+
 /// Longer than the time between two reports.
 const FULL_REPORTED_FOR: Duration = Duration::from_secs(3);
 const MOST_REPORTED: usize = 1024;
@@ -45,6 +50,8 @@ pub enum Tier {
     Resends,
     /// Syncs. They must not keep the drive's other groups from merging.
     Syncs,
+    /// A lone voter's last writes, which cannot wait for room. So no catch-up may take theirs.
+    Tails,
     /// Merges, which free more than they take, and syncs that may have a merge's last step to bring.
     Upkeep,
     /// Trims that free data, and the catalog, which every delete must pass through.
@@ -56,17 +63,22 @@ impl Tier {
     pub fn must_leave(self, reserve: Reserve) -> u64 {
         let Reserve { size, for_a_merge, groups, .. } = reserve;
         let shared = size.saturating_sub(for_a_merge);
+        let for_tails = shared.saturating_sub(MOST_SHARED);
+        if for_tails > 0 {
+            let of_the_rest = self.must_leave(Reserve { size: size - for_tails, ..reserve });
+            return of_the_rest + if self < Self::Tails { for_tails } else { 0 };
+        }
         match self {
             Self::Markers => size - shared.div_ceil(2),
             Self::Resends => {
                 size - shared + (shared / 4).min(shared.saturating_sub(MAX_WRITE_BLOCKS.into()))
             }
             // A group whose merge is suspended holds an object's room, so each gets one if there is enough.
-            Self::Syncs if for_a_merge > 0 => {
+            Self::Syncs | Self::Tails if for_a_merge > 0 => {
                 let most = Self::Resends.must_leave(reserve).saturating_sub(2 * LAST_BLOCKS);
                 groups.min(most / for_a_merge).max(1) * for_a_merge + 2 * LAST_BLOCKS
             }
-            Self::Syncs | Self::Upkeep => LAST_BLOCKS,
+            Self::Syncs | Self::Tails | Self::Upkeep => LAST_BLOCKS,
             Self::Freeing => 0,
         }
     }
@@ -231,6 +243,12 @@ impl Reservations {
 fn reserve(space: Space) -> u64 {
     share_for_reserve(space).max(u64::from(MAX_WRITE_BLOCKS) + 2 * LAST_BLOCKS)
         + room_for_a_merge(space)
+        + room_for_tails(space)
+}
+
+/// Only a drive of over 37.5 GiB has any.
+fn room_for_tails(space: Space) -> u64 {
+    (space.capacity / 150).saturating_sub(MOST_SHARED).min(MOST_FOR_TAILS)
 }
 
 /// A merge frees nothing until it has moved a whole object. A drive of under 32 MiB, which only a test
@@ -241,7 +259,7 @@ fn room_for_a_merge(space: Space) -> u64 {
 }
 
 fn share_for_reserve(space: Space) -> u64 {
-    (space.capacity / 150).min(1 << 16)
+    (space.capacity / 150).min(MOST_SHARED)
 }
 
 #[cfg(test)]

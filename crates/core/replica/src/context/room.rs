@@ -29,8 +29,8 @@ const LAST_BLOCKS: u64 = 4;
 
 /// The most of a reserve that resends and syncs share: 256 MiB.
 const MOST_SHARED: u64 = 1 << 16;
-/// What a large drive's reserve has besides: 2 GiB. A tail is at most about 9 MiB.
-const MOST_FOR_TAILS: u64 = 1 << 19;
+/// What a large drive's reserve has besides: 1 GiB. A group's tail is at most about 9 MiB.
+const MOST_FOR_TAILS: u64 = 1 << 18;
 
 /// Longer than the time between two reports.
 const FULL_REPORTED_FOR: Duration = Duration::from_secs(3);
@@ -326,13 +326,27 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_room_for_tails_is_taken_from_no_other_tier() {
+        let reservations = Reservations { groups: 32, ..Reservations::default() };
+        let of = |capacity| reservations.state_of_reserve(Space { capacity, ..with_writable(0) });
+        let open_to = |tier: Tier, it: Reserve| it.size - tier.must_leave(it);
+        let without = of(150 * MOST_SHARED);
+        for (capacity, for_tails) in [(150 * (MOST_SHARED + 1), 1), (1 << 32, MOST_FOR_TAILS)] {
+            let gain = |tier| open_to(tier, of(capacity)) - open_to(tier, without);
+            assert_eq!([Tier::Markers, Tier::Resends, Tier::Syncs].map(gain), [0; 3]);
+            assert_eq!([Tier::Tails, Tier::Upkeep, Tier::Freeing].map(gain), [for_tails; 3]);
+        }
+    }
+
     /// The drive has 40 GiB, or more.
     #[test]
     fn a_large_drive_can_merge_while_all_its_other_groups_have_stopped_half_way() {
         for (groups, capacity) in (1..=64).flat_map(|it| [(it, 10 << 20), (it, 1 << 32)]) {
             let reservations = Reservations { groups, ..Reservations::default() };
             let it = reservations.state_of_reserve(Space { capacity, ..with_writable(0) });
-            let for_merges = Tier::Syncs.must_leave(it) - Tier::Upkeep.must_leave(it);
+            assert!(Tier::Tails.must_leave(it) <= Tier::Syncs.must_leave(it));
+            let for_merges = Tier::Tails.must_leave(it) - Tier::Upkeep.must_leave(it);
             assert!(for_merges >= groups as u64 * u64::from(OBJECT_BLOCKS) + LAST_BLOCKS);
             assert!(Tier::Syncs.must_leave(it) <= Tier::Resends.must_leave(it));
         }

@@ -71,6 +71,35 @@ fix, and in none of 3 after it.
 It then ran 400 seeds in which the third copy was only cut off, with no wrong answer and no stall. Without restarts none of 100 lost a block. With a voter restarting as that copy returned, 32 of 300 did, as they would
 have before the fix. In about two thirds of those the other voter had begun to recruit the copy, which then no longer passed for whole. It now does, and 7 of the 300 still lose one.
 
+## A recruit that is full
+
+**Narrowed, and still open.** A recruit that has no room for the tail only checks it. The group goes on, and if the write rots later, its marker displaces the block beneath.
+
+**How it shows.** We scripted it in the simulator, on drives of 32 MiB. The drives outside a group are filled, its primary alone gets a dead guest's large writes, and the other two copies lose power.
+In 7 of 12 seeds the tail did not fit. When the survivor then rotted and the old copies returned, 2 of 12 lost a block. That plot is not in the suite.
+
+**The cause.** A tail could already use the reserve, but only in the tier of catch-ups. On a full cluster those go on until their tier is empty, so the size of the drive was no help.
+
+**Two attempts that failed.** Each was built, and passed 300 seeds of the profile `full`, where the old copies return and a volume is deleted. Then the plot above was run without rot, and its guest trimmed while the old copies
+stayed away. The code as it was served those trims in all 12 seeds.
+
+| If the tail does not fit | What happened |
+|---|---|
+| The recruit waits for room | In all 7 seeds the trims had not finished after a minute. Only a trim or a delete makes room, and a trim needs the group to serve. That breaks promises L4 and L8. |
+| The recruit objects, as if the tail were damaged | The same, in the same 7 seeds, although nothing had rotted. |
+
+Once the group serves, a guest may read the tail. So without a second copy of it, the group would have to record whether anyone has. That needs the new kind of marker which was rejected above, and we did not build it.
+
+**What narrows it.** The reserve was 1/150 of a drive, up to 256 MiB. It now grows by up to 1 GiB more, which it reaches on a drive of 188 GiB. Catch-ups, resends and trims that free nothing must leave all of that, and have
+exactly the room that they had. A tail may use it (`Tier::Tails`). A tail is at most about 9 MiB, so that is enough for 113 groups at their worst, where a drive has 32 by default. A drive of up to 37.5 GiB behaves as before.
+
+**Tests.** `a_large_recruit_that_is_full_still_keeps_a_survivors_tail` catches `sync-takes-the-tails-room` and `tail-has-no-room-of-its-own`. `the_room_for_tails_is_taken_from_no_other_tier` checks the sums.
+No drive in the simulator or in a cluster test is both that large and full. So we also ran a build that gave tails a twelfth of every drive. In the plot above every tail then fitted, every trim finished, and none of 12 seeds
+lost a block. None of 300 seeds of `full` failed, and no part of a tail was left out, against 21 times before. With the real sizes, none of 300 seeds failed in each of `full`, `tails`, `lastcopies`, `attrition` and `mixed`.
+
+**The cost.** A large drive refuses new writes up to 1 GiB sooner, which is at most 0.53% of it. Room that tails have taken must be freed before its catch-ups or writes go on. No format changed: an ack already gives the
+size of the reserve, and the room for tails is what exceeds 256 MiB.
+
 ## What is left
 
 Each of these has a known bug's test. In all of them the group goes on with an unsaved write that no drive can read, and its marker displaces the block beneath.
@@ -80,4 +109,4 @@ Each of these has a known bug's test. In all of them the group goes on with an u
 | Two voters have no witness | Nobody reads their tail. They could do that themselves in every failover, but it can rot just afterwards, and no third drive holds it. |
 | The drive that goes dark is their witness | The block beneath is then spread over that drive and an old copy. Joining those takes a succession, which is the attempt that failed. |
 | A voter restarts while the two go back to the third copy, or the witness is replaced meanwhile | That copy is then counted before it has a vote, or nothing shows that the tail was never read. It was found too late to change how votes are judged. |
-| A lone survivor's recruit is full, and the write rots later | The recruit only checks the tail. It cannot wait for room, since nothing can be deleted until the group serves (promise L8). |
+| A lone survivor's recruit has no room even for the tail, and the write rots later | It [cannot wait for room](#a-recruit-that-is-full) (promise L8). The drive must be small, or its room for tails used up. A catch-up with a volume that is being merged can do that, since it may use all that a merge may. |

@@ -76,7 +76,7 @@ have before the fix. In about two thirds of those the other voter had begun to r
 **Narrowed, and still open.** A recruit that has no room for the tail only checks it. The group goes on, and if the write rots later, its marker displaces the block beneath.
 
 **How it shows.** We scripted it in the simulator, on drives of 32 MiB. The drives outside a group are filled, its primary alone gets a dead guest's large writes, and the other two copies lose power.
-In 7 of 12 seeds the tail did not fit. When the survivor then rotted and the old copies returned, 2 of 12 lost a block. That plot is not in the suite.
+In 7 of 12 seeds the tail did not fit. In another run the survivor rotted ten seconds after the cut, the old copies returned, and 2 of 12 lost a block. That plot is not in the suite.
 
 **The cause.** A tail could already use the reserve, but only in the tier of catch-ups. On a full cluster those go on until their tier is empty, so the size of the drive was no help.
 

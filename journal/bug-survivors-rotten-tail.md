@@ -97,8 +97,11 @@ exactly the room that they had. A tail may use it (`Tier::Tails`). A tail is at 
 No drive in the simulator or in a cluster test is both that large and full. So we also ran a build that gave tails a twelfth of every drive. In the plot above every tail then fitted, every trim finished, and none of 12 seeds
 lost a block. None of 300 seeds of `full` failed, and no part of a tail was left out, against 21 times before. With the real sizes, none of 300 seeds failed in each of `full`, `tails`, `lastcopies`, `attrition` and `mixed`.
 
-**The cost.** A large drive refuses new writes up to 1 GiB sooner, which is at most 0.53% of it. Room that tails have taken must be freed before its catch-ups or writes go on. No format changed: an ack already gives the
+**The cost.** A large drive refuses new writes up to 1 GiB sooner, which is at most 0.53% of it. Whatever has been taken of that room must be freed before its catch-ups, resends or writes go on. So a flush may wait until up to 1 GiB
+has been freed, after a catch-up with a merging volume has taken it, or on a drive that was already full when it was upgraded. No format changed: an ack already gives the
 size of the reserve, and the room for tails is what exceeds 256 MiB.
+
+**The review** compared every tier with the old sums, on drives from 8 MiB to 64 TiB, and ran 87 seeds with room for tails on small drives. It found no fault, but added the cost to resends.
 
 ## What is left
 

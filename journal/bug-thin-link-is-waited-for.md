@@ -54,7 +54,9 @@ The scripted test is `a_copy_that_was_called_back_is_not_dropped_again_beside_an
 **The fix.** A primary does not undo the change that called such a copy back, by dropping it for its probation or by handing the lead back, until managers could have judged the other. That is 6.4 s, or until the record changes for any other reason.
 A copy that holds writes up is still dropped as any slow one is. The test is `a_copy_that_was_called_back_stays_until_managers_could_have_judged_the_other`, with the planted bug `recall-is-undone-at-once`. The simulator's test is unchanged.
 
-**The cost.** After a needless takeover, a group waits for a mild limper for up to 6.4 s longer. No format changed.
+**The cost.** After a needless takeover, a group waits for a mild limper for up to 6.4 s longer. So does one whose witness was on probation and has just been counted. Each peering begins that time again. No format changed.
+
+**The review**, by reading, found no fault.
 
 **What is left.** One of those 59 seeds, 1366, still fails, in another way. The copy behind the thin link is dropped for being late, catches up, is counted, and is dropped again, all before it is convicted. That costs two short pauses.
 

@@ -39,14 +39,21 @@ These are open, and we have built no fix for any. Each test ends with both serve
 | Test | Why it happens | What a fix needs |
 |---|---|---|
 | `known_bug_two_servers_under_one_name_both_keep_a_device` | The mark holds only the server's id, which comes from its name. | A mark that names the process. That changes the format, and every restart would wait 10 s, unless the owner could be shown to have ended. |
-| `known_bug_an_owner_that_cannot_read_its_mark_misses_a_claim` | The owner takes the error for a bad sector, and renews its lease. The fault must be in its own path, since the claimant has to read its claim back. | A second mark, which changes the format. To stop instead would let one bad sector cost the drive. |
 | `known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment` | A server that finds no mark waits for nobody. The other sees that only at its next reading. | A wait before the first use of every new drive. The drive held no data before, but may have been given its first copies by then. |
 
 ## An owner that could not reach the device
 
 A failed reading of the mark renewed the lease, so that one bad sector would not cost the drive. So an owner whose cable was pulled kept its lease for ever. If the drive was then given to another server and the
-cable put back, it wrote for up to a second before it next read the mark. Now a failed reading renews nothing while the drive's other requests fail too, and its probes make sure that there are some.
-`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. The cost is that a drive whose mark is a bad sector needs a restart after its path has been down for 5 s. A review by reading found nothing more.
+cable put back, it wrote for up to a second before it next read the mark. A first fix renewed nothing while the drive's other requests failed too. That left an owner whose path failed only the readings of the mark:
+it missed a claim, and both servers wrote.
+
+Now a failed reading never renews the lease. While the lease lasts, the owner writes its mark again instead, and that renews it. The write mends a bad sector. It also wipes out a claim that the owner has missed,
+before the claimant's wait is over, and the claimant stops. Our first version let such a write be held up, land on a new owner's mark, and later pass for proof that there had been none. So a drive
+is given up if that write ends over 5 s after the lease.
+
+`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. `an_owner_that_cannot_read_its_mark_lets_no_claim_pass` catches `unread-mark-renews-the-lease` and `late-rewrite-counts`.
+
+**The cost.** A drive needs a restart if its mark is unreadable when its lease has run out, as after a pause of 5 s, or if it hangs for 9 s on that write. A drive whose mark can be neither read nor written serves nothing.
 
 ## A write that is held up
 

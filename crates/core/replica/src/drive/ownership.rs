@@ -35,25 +35,34 @@ enum Mark {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Read,
+    Write(Mark),
+    /// The owner writes a mark that it could not read. That mends a bad sector, and wipes out any
+    /// claim that it has missed before the claimant's wait is over.
+    Rewrite,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     /// The mark has yet to be read.
     Arriving,
     Claiming,
     Owning,
     Ousted,
+    /// It cannot tell whether it has been ousted.
+    Lapsed,
 }
 
 pub struct Ownership {
     me: ServerId,
     phase: Phase,
-    /// The next request and when it is due. It writes this mark, or else reads.
-    next: Option<(Option<Mark>, Time)>,
+    /// The next request and when it is due.
+    next: Option<(Step, Time)>,
     /// Likewise the one in flight, and when it was sent.
-    sent: Option<(Option<Mark>, Time)>,
+    sent: Option<(Step, Time)>,
     lease_ends: Option<Time>,
     has_changed_hands: bool,
-    /// The drive's latest answer, apart from any about the mark, was an error.
-    is_failing: bool,
 }
 
 impl Ownership {
@@ -61,11 +70,10 @@ impl Ownership {
         Self {
             me,
             phase: Phase::Arriving,
-            next: Some((None, now)),
+            next: Some((Step::Read, now)),
             sent: None,
             lease_ends: None,
             has_changed_hands: false,
-            is_failing: false,
         }
     }
 
@@ -80,6 +88,12 @@ impl Ownership {
 
     /// Why the drive must not be used.
     pub fn refusal(&self) -> Option<&'static str> {
+        if self.phase == Phase::Lapsed {
+            return Some(
+                "it failed a read and then hung, so another server may have used it meanwhile. \
+                 Check the kernel log, then restart its server or replace it",
+            );
+        }
         (self.phase == Phase::Ousted && self.next.is_none() && self.sent.is_none()).then_some(
             "another server has been given this same device, and has claimed it. Do not format it. \
              List it on one server only, and restart that server if it has stopped using it too",
@@ -91,64 +105,68 @@ impl Ownership {
     }
 
     pub fn poll_io(&mut self, now: Time) -> Option<Request> {
-        let (mut mark, due) = self.next.take_if(|(_, due)| *due <= now)?;
+        let (mut step, due) = self.next.take_if(|(_, due)| *due <= now)?;
         // After a pause of this process, another server may have got the drive meanwhile.
-        if matches!(mark, Some(Mark::Held(_) | Mark::Taken(_))) && now - due >= LEASE {
-            (self.phase, mark) = (Phase::Arriving, None);
+        if matches!(step, Step::Write(Mark::Held(_) | Mark::Taken(_))) && now - due >= LEASE {
+            (self.phase, step) = (Phase::Arriving, Step::Read);
         }
-        self.sent = Some((mark, now));
-        let (block, mut buffer) = (OWNER_ADDRESS, Buffer::zeroed(1));
-        let operation = match mark {
-            None => Operation::Read { block, buffer },
-            // Both servers see the drive's cache, and a power cut ends every lease. So it needs no barrier.
-            Some(mark) => {
-                buffer.copy_from_slice(&mark.encode());
-                Operation::Write { block, buffer, fua: false }
-            }
+        if step == Step::Rewrite && !self.has_lease(now) {
+            step = Step::Read;
+        }
+        self.sent = Some((step, now));
+        let operation = match step {
+            Step::Read => Operation::Read { block: OWNER_ADDRESS, buffer: Buffer::zeroed(1) },
+            Step::Write(mark) => mark.write_to(OWNER_ADDRESS),
+            Step::Rewrite => Mark::Held(self.me).write_to(OWNER_ADDRESS),
         };
         Some(Request { tag: TAG, operation })
     }
 
     /// Returns the completion unless it is of the mark.
     pub fn handle_completion(&mut self, now: Time, completion: Completion) -> Option<Completion> {
-        let Some((written, sent_at)) = self.sent.take_if(|_| completion.tag == TAG) else {
-            self.is_failing = completion.result.is_err();
+        let Some((step, sent_at)) = self.sent.take_if(|_| completion.tag == TAG) else {
             return Some(completion);
         };
+        let is_ok = completion.result.is_ok();
+        let mark = || Mark::decode(&completion.buffer).filter(|_| is_ok);
         // A failed write shows when the mark is read back.
-        self.next = match (written, self.phase) {
-            // The path to the device may be down, while another server's is up.
-            (None, _)
-                if self.lease_ends.is_some() && completion.result.is_err() && self.is_failing =>
+        self.next = match (step, self.phase) {
+            // The fault may be in this server's path to the device, and hide another's claim.
+            (Step::Read, Phase::Owning) if !is_ok => Some(match self.has_lease(now) {
+                true => (Step::Rewrite, now),
+                false => (Step::Read, sent_at + RENEW_AFTER),
+            }),
+            (Step::Read, _) => self.judge(mark(), sent_at, now),
+            // It may have landed on the mark of a new owner, and would pass for proof that there was none.
+            (Step::Rewrite, _)
+                if self.lease_ends.is_some_and(|end| now >= end + (CLAIM_WAITS - LEASE)) =>
             {
-                Some((None, sent_at + RENEW_AFTER))
+                (self.phase, self.lease_ends) = (Phase::Lapsed, None);
+                None
             }
-            (None, _) => {
-                let mark = completion.result.ok().and_then(|()| Mark::decode(&completion.buffer));
-                self.judge(mark, sent_at, now)
+            (Step::Rewrite, _) => {
+                if is_ok {
+                    self.lease_ends = Some(sent_at + LEASE);
+                }
+                Some((Step::Read, sent_at + RENEW_AFTER))
             }
-            (Some(_), Phase::Ousted) => None,
-            (Some(_), Phase::Claiming) => Some((None, now + CLAIM_WAITS)),
-            (Some(_), _) => Some((None, now)),
+            (Step::Write(_), Phase::Ousted) => None,
+            (Step::Write(_), Phase::Claiming) => Some((Step::Read, now + CLAIM_WAITS)),
+            (Step::Write(_), _) => Some((Step::Read, now)),
         };
         None
     }
 
     /// Gives the next request.
-    fn judge(
-        &mut self,
-        mark: Option<Mark>,
-        sent_at: Time,
-        now: Time,
-    ) -> Option<(Option<Mark>, Time)> {
+    fn judge(&mut self, mark: Option<Mark>, sent_at: Time, now: Time) -> Option<(Step, Time)> {
         let me = self.me;
         let is_mine = [Some(Mark::Held(me)), Some(Mark::Taken(me))].contains(&mark);
         let (phase, write) = match (self.phase, mark) {
             (Phase::Arriving, None) => (Phase::Owning, Some(Mark::Taken(me))),
-            // One bad block must not cost the drive. A server that finds no mark writes its own.
+            // A block that has rotted must not cost the drive, and it holds no claim.
             (Phase::Arriving | Phase::Owning, _) if is_mine || mark.is_none() => {
                 (self.phase, self.lease_ends) = (Phase::Owning, Some(sent_at + LEASE));
-                return Some((None, sent_at + RENEW_AFTER));
+                return Some((Step::Read, sent_at + RENEW_AFTER));
             }
             (Phase::Arriving, _) => {
                 tracing::info!("a drive was last used by another server; waiting for it to let go");
@@ -163,11 +181,18 @@ impl Ownership {
             _ => (Phase::Ousted, None),
         };
         (self.phase, self.lease_ends) = (phase, None);
-        write.map(|mark| (Some(mark), now))
+        write.map(|mark| (Step::Write(mark), now))
     }
 }
 
 impl Mark {
+    /// Both servers see the drive's cache, and a power cut ends every lease. So it needs no barrier.
+    fn write_to(self, block: u64) -> Operation {
+        let mut buffer = Buffer::zeroed(1);
+        buffer.copy_from_slice(&self.encode());
+        Operation::Write { block, buffer, fua: false }
+    }
+
     /// A kind, a server, and a checksum of both.
     fn encode(self) -> [u8; BLOCK_BYTES] {
         let (kind, server) = match self {

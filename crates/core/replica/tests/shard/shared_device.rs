@@ -277,14 +277,26 @@ fn known_bug_a_write_that_is_held_up_outlasts_its_lease() {
     }
 }
 
-/// It takes that for a bad sector, which must not cost the drive.
+/// To the owner that looks like a bad sector, which must not cost the drive.
 #[test]
-#[should_panic(expected = "both servers have the device open")]
-fn known_bug_an_owner_that_cannot_read_its_mark_misses_a_claim() {
-    let mut rig = Rig::in_use();
-    rig.blind = Some(0);
-    rig.run(&BOTH, 30 * TURNS_A_SECOND);
-    assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+fn an_owner_that_cannot_read_its_mark_lets_no_claim_pass() {
+    // It is paused for a while too, at each point of a renewal.
+    for (pause, after) in [0, 4, 6, 15].into_iter().flat_map(|it| (0..60).map(move |n| (it, n))) {
+        let mut rig = Rig::in_use();
+        rig.blind = Some(0);
+        rig.run(&[0], after);
+        rig.run(&[1], pause * TURNS_A_SECOND);
+        rig.run(&BOTH, 30 * TURNS_A_SECOND);
+        assert!(pause > 0 || rig.open() == [true, false], "it lost the drive to a bad sector");
+        rig.blind = None;
+        rig.run(&BOTH, 3 * TURNS_A_SECOND);
+        let has_lost_it = rig.writers != [0];
+        assert!(
+            !has_lost_it || (rig.writers == [0, 1] && !rig.open()[0]),
+            "{pause} s after {after}"
+        );
+        assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+    }
 }
 
 /// To the second, the mark looks like its own from before a restart.

@@ -38,8 +38,14 @@ These are open, and we have built no fix for any. Each test ends with both serve
 
 | Test | Why it happens | What a fix needs |
 |---|---|---|
-| `known_bug_two_servers_under_one_name_both_keep_a_device` | The mark holds only the server's id, which comes from its name. | A mark that names the process. That changes the format, and every restart would wait 10 s, unless the owner could be shown to have ended. |
+| `known_bug_two_servers_under_one_name_and_address_both_keep_a_device` | The mark names a server and its IP address, and both are the same. | A mark that names the process. Every restart would then wait 10 s, unless the owner could be shown to have ended. |
 | `known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment` | A server that finds no mark waits for nobody. The other sees that only at its next reading. | A wait before the first use of every new drive. The drive held no data before, but may have been given its first copies by then. |
+
+## Two servers under one name
+
+The mark held only the server's id, which comes from its name. So a second machine with that name took the mark for its own from before a restart, and both kept the device.
+Now the mark holds a hash of the id and of the IP address on which the server listens. The second machine claims the drive and waits, like any other server.
+`a_server_waits_for_its_namesake_on_another_machine` catches `mark-names-no-machine`. **The cost** is that a server whose IP address has changed starts 10 s late, once.
 
 ## An owner that could not reach the device
 

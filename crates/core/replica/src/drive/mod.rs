@@ -30,7 +30,7 @@ pub use self::activity::Activity;
 use self::claims::Claimant;
 pub use self::claims::Claims;
 pub use self::open::OpenDrive;
-use self::ownership::Ownership;
+use self::ownership::{Owner, Ownership};
 pub use self::recover::{Recover, recover_in_place};
 use crate::config::Config;
 use crate::context::{Rare, Shared};
@@ -188,7 +188,7 @@ impl Drive {
             recovered = recovery.poll_done();
             if let Some(identity) = recovery.drive() {
                 config.claims.claim(&self.claimant, identity);
-                let me = config.id.server;
+                let me = Owner::new(config.id.server, config.address.ip());
                 let ownership = self.ownership.get_or_insert(Ownership::new(me, shared.now));
                 if ownership.take_change_of_hands() {
                     self.late.clear();

@@ -9,6 +9,7 @@
 //! server that has claimed it. A drive without a mark is taken at once. If two servers do that
 //! together, both stop at their next reading.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, ChecksumKey, Time};
@@ -24,14 +25,26 @@ const CLAIM_WAITS: Duration = Duration::from_secs(10);
 /// Beyond any of a store's own tags.
 const TAG: u64 = u64::MAX;
 
+/// A server, on one machine. Two machines can be given one name by mistake, but each listens on an
+/// address of its own. On one machine, the exclusive open keeps a second process out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Owner(u64);
+
+impl Owner {
+    pub fn new(server: ServerId, address: IpAddr) -> Self {
+        let both = format!("{} {address}", server.0);
+        Self(ChecksumKey::new([0; 32]).of_bytes(both.as_bytes()).0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Mark {
     /// The server waits for another's lease to run out.
-    Claimed(ServerId),
+    Claimed(Owner),
     /// It has waited.
-    Held(ServerId),
+    Held(Owner),
     /// It found no mark, and waited for nobody.
-    Taken(ServerId),
+    Taken(Owner),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +68,7 @@ enum Phase {
 }
 
 pub struct Ownership {
-    me: ServerId,
+    me: Owner,
     phase: Phase,
     /// The next request and when it is due.
     next: Option<(Step, Time)>,
@@ -66,7 +79,7 @@ pub struct Ownership {
 }
 
 impl Ownership {
-    pub fn new(me: ServerId, now: Time) -> Self {
+    pub fn new(me: Owner, now: Time) -> Self {
         Self {
             me,
             phase: Phase::Arriving,
@@ -209,7 +222,7 @@ impl Mark {
     }
 
     fn decode(block: &[u8]) -> Option<Self> {
-        let server = ServerId(u64::from_le_bytes(*block.get(8..)?.first_chunk()?));
+        let server = Owner(u64::from_le_bytes(*block.get(8..)?.first_chunk()?));
         let marks = [Self::Held, Self::Taken, Self::Claimed].map(|kind| kind(server));
         marks.into_iter().find(|mark| block.starts_with(&mark.encode()[..24]))
     }

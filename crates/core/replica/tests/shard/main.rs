@@ -60,11 +60,15 @@ fn shard_of(claims: &Claims, index: u16) -> Shard {
 }
 
 fn shard_on(server: &str, claims: &Claims, index: u16) -> Shard {
+    shard_at(server, [127, 0, 0, 1], claims, index)
+}
+
+fn shard_at(server: &str, ip: [u8; 4], claims: &Claims, index: u16) -> Shard {
     let config = Config {
         id: ShardId { server: ServerId::named(server), index },
         server: server.into(),
         rack: "rack".into(),
-        address: ([127, 0, 0, 1], 7400).into(),
+        address: (ip, 7400).into(),
         cluster: CLUSTER,
         key: key(),
         permits: PermitKey::new([7; 32]),

@@ -12,7 +12,7 @@ use holdfast_store::{OWNER_ADDRESS, PROBE_ADDRESSES};
 use holdfast_wire::Node;
 use holdfast_wire::control::DriveState;
 
-use crate::{BLOCKS, formatted, shard_on};
+use crate::{BLOCKS, formatted, shard_at, shard_on};
 
 const TURN: Duration = Duration::from_millis(20);
 const TURNS_A_SECOND: usize = 50;
@@ -299,10 +299,22 @@ fn an_owner_that_cannot_read_its_mark_lets_no_claim_pass() {
     }
 }
 
+#[test]
+fn a_server_waits_for_its_namesake_on_another_machine() {
+    let mut rig = Rig::in_use();
+    rig.servers[1] = shard_at("a", [127, 0, 0, 2], &Claims::default(), 1);
+    rig.servers[1].add_drive("shared".into(), BLOCKS, Default::default());
+    for _ in 0..30 * TURNS_A_SECOND {
+        rig.run(&BOTH, 1);
+        assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+    }
+    assert!(rig.is_ousted(0) && rig.open() == [false, true]);
+}
+
 /// To the second, the mark looks like its own from before a restart.
 #[test]
 #[should_panic(expected = "both servers have the device open")]
-fn known_bug_two_servers_under_one_name_both_keep_a_device() {
+fn known_bug_two_servers_under_one_name_and_address_both_keep_a_device() {
     let mut rig = Rig::in_use();
     rig.servers[1] = shard_on("a", &Claims::default(), 1);
     rig.servers[1].add_drive("shared".into(), BLOCKS, Default::default());

@@ -30,22 +30,35 @@ was paused after it had found no mark took the drive without looking again. Both
 **The cost.** Drive format 8. One read a second on each drive, and one more at a start. A drive that has moved, or whose server was renamed,
 starts 10 s late. A drive that takes over 5 s for every read serves nothing.
 
-**What remains.** A write can be held up for longer than the lease, as below, and there are three more ways to share a device. None of this has run on a real shared device.
+**What remains.** A write can be held up for longer than the lease, as below, and there are other ways to share a device. None of this has run on a real shared device.
 
-## Three more ways to share a device
+## Other ways to share a device
 
-These are open, and we have built no fix for any. Each test ends with both servers having the store open.
+These are what is left of the fixes below.
 
 | Test | Why it happens | What a fix needs |
 |---|---|---|
 | `known_bug_two_servers_under_one_name_and_address_both_keep_a_device` | The mark names a server and its IP address, and both are the same. | A mark that names the process. Every restart would then wait 10 s, unless the owner could be shown to have ended. |
-| `known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment` | A server that finds no mark waits for nobody. The other sees that only at its next reading. | A wait before the first use of every new drive. The drive held no data before, but may have been given its first copies by then. |
+| `known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another` | A drive gets its mark only after its format. | A lease before the format. We built that, and it [failed](#two-servers-that-find-no-mark). |
 
 ## Two servers under one name
 
 The mark held only the server's id, which comes from its name. So a second machine with that name took the mark for its own from before a restart, and both kept the device.
 Now the mark holds a hash of the id and of the IP address on which the server listens. The second machine claims the drive and waits, like any other server.
 `a_server_waits_for_its_namesake_on_another_machine` catches `mark-names-no-machine`. **The cost** is that a server whose IP address has changed starts 10 s late, once.
+
+## Two servers that find no mark
+
+A server that found no mark wrote its own and waited for nobody. If it was slow to do so, another had opened the drive, and saw that only at its next reading. To wait 10 s instead would delay every new drive.
+
+Now they use the fast path of Lamport's mutual exclusion. A server writes its name to a second block, the *door*, reads the mark again, and writes a claim. It takes the drive at once only if the door still has its name,
+and less than 5 s have passed since that reading. At most one server can find that. Any other waits 10 s, as for a drive that has moved.
+`two_servers_that_find_no_mark_never_both_open_a_device` catches `door-is-not-checked`.
+
+**The cost.** Four more requests at a drive's first start. If its server is stopped among them, the next start is 10 s late.
+
+**An attempt that failed.** We also took the lease before formatting a blank drive. But the mark and the door lie in the first MiB, which must be all zeros for a drive to count as blank. So the server then refused
+its own drive as foreign, and two tests in `twins.rs` failed. To overlook a valid mark there is not enough: a power cut can tear it, and it then looks like somebody's data, which promise D7 forbids us to format.
 
 ## An owner that could not reach the device
 

@@ -6,8 +6,11 @@
 //! works likewise.
 //!
 //! Invariant: a store's requests go to the drive only under a lease, and so never beside those of a
-//! server that has claimed it. A drive without a mark is taken at once. If two servers do that
-//! together, both stop at their next reading.
+//! server that has claimed it.
+//!
+//! A drive without a mark is taken without that wait, by at most one server. Each *knocks*, by writing
+//! its name to a second block, the door. It then looks for a mark again, writes its claim, and need not
+//! wait if the door still has its name. This is the fast path of Lamport's mutual exclusion.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -15,13 +18,15 @@ use std::time::Duration;
 use holdfast_block::{BLOCK_BYTES, ChecksumKey, Time};
 use holdfast_drive::{Buffer, Completion, Operation, Request};
 use holdfast_map::ServerId;
-use holdfast_store::OWNER_ADDRESS;
+use holdfast_store::{OWNER_ADDRESS, PROBE_ADDRESSES};
 
 const RENEW_AFTER: Duration = Duration::from_secs(1);
 /// Counted from when the reading was asked for.
 const LEASE: Duration = Duration::from_secs(5);
 /// The rest is for writes that the former owner sent in the last moment of its lease.
 const CLAIM_WAITS: Duration = Duration::from_secs(10);
+/// Whatever else is written there can only make a server wait.
+const DOOR_ADDRESS: u64 = PROBE_ADDRESSES.start;
 /// Beyond any of a store's own tags.
 const TAG: u64 = u64::MAX;
 
@@ -54,12 +59,18 @@ enum Step {
     /// The owner writes a mark that it could not read. That mends a bad sector, and wipes out any
     /// claim that it has missed before the claimant's wait is over.
     Rewrite,
+    Knock,
+    ReadDoor,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     /// The mark has yet to be read.
     Arriving,
+    /// There was none, and it must be read again.
+    Knocked,
+    /// There was still none at this time.
+    Entering(Time),
     Claiming,
     Owning,
     Ousted,
@@ -120,7 +131,10 @@ impl Ownership {
     pub fn poll_io(&mut self, now: Time) -> Option<Request> {
         let (mut step, due) = self.next.take_if(|(_, due)| *due <= now)?;
         // After a pause of this process, another server may have got the drive meanwhile.
-        if matches!(step, Step::Write(Mark::Held(_) | Mark::Taken(_))) && now - due >= LEASE {
+        if matches!(step, Step::Write(Mark::Held(_))) && now - due >= LEASE {
+            (self.phase, step) = (Phase::Arriving, Step::Read);
+        }
+        if matches!(self.phase, Phase::Entering(since) if now - since >= LEASE) {
             (self.phase, step) = (Phase::Arriving, Step::Read);
         }
         if step == Step::Rewrite && !self.has_lease(now) {
@@ -129,6 +143,8 @@ impl Ownership {
         self.sent = Some((step, now));
         let operation = match step {
             Step::Read => Operation::Read { block: OWNER_ADDRESS, buffer: Buffer::zeroed(1) },
+            Step::ReadDoor => Operation::Read { block: DOOR_ADDRESS, buffer: Buffer::zeroed(1) },
+            Step::Knock => Mark::Claimed(self.me).write_to(DOOR_ADDRESS),
             Step::Write(mark) => mark.write_to(OWNER_ADDRESS),
             Step::Rewrite => Mark::Held(self.me).write_to(OWNER_ADDRESS),
         };
@@ -163,6 +179,23 @@ impl Ownership {
                 }
                 Some((Step::Read, sent_at + RENEW_AFTER))
             }
+            (Step::Knock, _) => Some((Step::Read, now)),
+            (Step::Write(Mark::Claimed(_)), Phase::Entering(_)) if is_ok => {
+                Some((Step::ReadDoor, now))
+            }
+            (Step::ReadDoor, _) if mark() == Some(Mark::Claimed(self.me)) => {
+                Some((Step::Write(Mark::Taken(self.me)), now))
+            }
+            (Step::Write(Mark::Taken(_)), _) => {
+                self.phase = Phase::Owning;
+                Some((Step::Read, now))
+            }
+            // Another server may have got in, so this one claims the drive and waits.
+            (_, Phase::Entering(_)) => {
+                self.phase = Phase::Claiming;
+                Some((Step::Write(Mark::Claimed(self.me)), now))
+            }
+            (Step::ReadDoor, _) => unreachable!("only a server that is entering reads the door"),
             (Step::Write(_), Phase::Ousted) => None,
             (Step::Write(_), Phase::Claiming) => Some((Step::Read, now + CLAIM_WAITS)),
             (Step::Write(_), _) => Some((Step::Read, now)),
@@ -175,13 +208,17 @@ impl Ownership {
         let me = self.me;
         let is_mine = [Some(Mark::Held(me)), Some(Mark::Taken(me))].contains(&mark);
         let (phase, write) = match (self.phase, mark) {
-            (Phase::Arriving, None) => (Phase::Owning, Some(Mark::Taken(me))),
+            (Phase::Arriving, None) => {
+                self.phase = Phase::Knocked;
+                return Some((Step::Knock, now));
+            }
+            (Phase::Knocked, None) => (Phase::Entering(sent_at), Some(Mark::Claimed(me))),
             // A block that has rotted must not cost the drive, and it holds no claim.
-            (Phase::Arriving | Phase::Owning, _) if is_mine || mark.is_none() => {
+            (Phase::Arriving | Phase::Knocked | Phase::Owning, _) if is_mine || mark.is_none() => {
                 (self.phase, self.lease_ends) = (Phase::Owning, Some(sent_at + LEASE));
                 return Some((Step::Read, sent_at + RENEW_AFTER));
             }
-            (Phase::Arriving, _) => {
+            (Phase::Arriving | Phase::Knocked, _) => {
                 tracing::info!("a drive was last used by another server; waiting for it to let go");
                 (Phase::Claiming, Some(Mark::Claimed(me)))
             }

@@ -322,17 +322,38 @@ fn known_bug_two_servers_under_one_name_and_address_both_keep_a_device() {
     assert_ne!(rig.open(), [true; 2], "both servers have the device open");
 }
 
-/// The second has found no mark, and writes its own only when the first has opened the drive.
+/// Each is paused at each point of its start, and the one that began first may then be restarted.
 #[test]
-#[should_panic(expected = "both servers have the device open")]
-fn known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment() {
-    for pause in 1..30 {
+fn two_servers_that_find_no_mark_never_both_open_a_device() {
+    let leads = (0..30).flat_map(|first| (0..30).chain([60]).map(move |it| (first, it)));
+    for ((first, second), restarts) in leads.flat_map(|it| [(it, false), (it, true)]) {
         let mut rig = Rig::new(formatted(1));
-        rig.run(&[1], pause);
-        rig.run(&[0], TURNS_A_SECOND + 10);
-        for _ in 0..TURNS_A_SECOND {
+        rig.run(&[1], first);
+        rig.run(&[0], second);
+        if restarts {
+            rig.run(&[1], 1);
+            rig.servers[1] = started(1);
+        }
+        for _ in 0..3 * TURNS_A_SECOND {
             rig.run(&BOTH, 1);
             assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+        }
+        assert!(rig.writers.len() <= 1, "paused after {first} and {second}");
+    }
+}
+
+/// The second has found it blank, and formats it only when the first has opened it.
+#[test]
+#[should_panic(expected = "it formats the other server's store")]
+fn known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another() {
+    for pause in 1..30 {
+        let mut rig = Rig::new(SimDrive::new(BLOCKS, SimConfig::default()));
+        rig.run(&[1], pause);
+        rig.run(&[0], 2 * TURNS_A_SECOND);
+        if rig.open()[0] {
+            rig.writers.clear();
+            rig.run(&BOTH, TURNS_A_SECOND);
+            assert!(!rig.writers.contains(&1), "it formats the other server's store");
         }
     }
 }

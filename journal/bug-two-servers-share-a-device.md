@@ -40,6 +40,7 @@ These are what is left of the fixes below.
 |---|---|---|
 | `known_bug_two_servers_under_one_name_and_address_both_keep_a_device` | The mark names a server and its IP address, and both are the same. | A mark that names the process. Every restart would then wait 10 s, unless the owner could be shown to have ended. |
 | `known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another` | A drive gets its mark only after its format. | A lease before the format. We built that, and it [failed](#two-servers-that-find-no-mark). |
+| `known_bug_a_server_that_finds_the_mark_ruined_opens_a_device_in_use` | A mark that has rotted or cannot be read counts as none, and the owner does not watch the door. | A wait of 10 s whenever a drive that has been used has no mark. We have not built that. |
 
 ## Two servers under one name
 
@@ -59,6 +60,9 @@ and less than 5 s have passed since that reading. At most one server can find th
 
 **An attempt that failed.** We also took the lease before formatting a blank drive. But the mark and the door lie in the first MiB, which must be all zeros for a drive to count as blank. So the server then refused
 its own drive as foreign, and two tests in `twins.rs` failed. To overlook a valid mark there is not enough: a power cut can tear it, and it then looks like somebody's data, which promise D7 forbids us to format.
+
+**The review** of these two fixes and the next ran 1,499 random schedules of pauses, restarts and failed readings, with 393 changes of owner. In none did a server write after the other had.
+It reproduced the next fix's cost: a bad sector under the mark, with a pause of 5 s, leaves the drive hung until a restart.
 
 ## An owner that could not reach the device
 

@@ -357,3 +357,13 @@ fn known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another() {
         }
     }
 }
+
+/// It comes before the owner has mended the mark. Both stop at the owner's next reading.
+#[test]
+#[should_panic(expected = "both servers have the device open")]
+fn known_bug_a_server_that_finds_the_mark_ruined_opens_a_device_in_use() {
+    let mut rig = Rig::in_use();
+    rig.device.make_unreadable(OWNER_ADDRESS);
+    rig.run(&[1], TURNS_A_SECOND);
+    assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+}

@@ -30,23 +30,53 @@ was paused after it had found no mark took the drive without looking again. Both
 **The cost.** Drive format 8. One read a second on each drive, and one more at a start. A drive that has moved, or whose server was renamed,
 starts 10 s late. A drive that takes over 5 s for every read serves nothing.
 
-**What remains.** A write can be held up for longer than the lease, as below, and there are three more ways to share a device. None of this has run on a real shared device.
+**What remains.** A write can be held up for longer than the lease, as below, and there are other ways to share a device. None of this has run on a real shared device.
 
-## Three more ways to share a device
+## Other ways to share a device
 
-These are open, and we have built no fix for any. Each test ends with both servers having the store open.
+These are what is left of the fixes below.
 
 | Test | Why it happens | What a fix needs |
 |---|---|---|
-| `known_bug_two_servers_under_one_name_both_keep_a_device` | The mark holds only the server's id, which comes from its name. | A mark that names the process. That changes the format, and every restart would wait 10 s, unless the owner could be shown to have ended. |
-| `known_bug_an_owner_that_cannot_read_its_mark_misses_a_claim` | The owner takes the error for a bad sector, and renews its lease. The fault must be in its own path, since the claimant has to read its claim back. | A second mark, which changes the format. To stop instead would let one bad sector cost the drive. |
-| `known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment` | A server that finds no mark waits for nobody. The other sees that only at its next reading. | A wait before the first use of every new drive. The drive held no data before, but may have been given its first copies by then. |
+| `known_bug_two_servers_under_one_name_and_address_both_keep_a_device` | The mark names a server and its IP address, and both are the same. | A mark that names the process. Every restart would then wait 10 s, unless the owner could be shown to have ended. |
+| `known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another` | A drive gets its mark only after its format. | A lease before the format. We built that, and it [failed](#two-servers-that-find-no-mark). |
+| `known_bug_a_server_that_finds_the_mark_ruined_opens_a_device_in_use` | A mark that has rotted or cannot be read counts as none, and the owner does not watch the door. | A wait of 10 s whenever a drive that has been used has no mark. We have not built that. |
+
+## Two servers under one name
+
+The mark held only the server's id, which comes from its name. So a second machine with that name took the mark for its own from before a restart, and both kept the device.
+Now the mark holds a hash of the id and of the IP address on which the server listens. The second machine claims the drive and waits, like any other server.
+`a_server_waits_for_its_namesake_on_another_machine` catches `mark-names-no-machine`. **The cost** is that a server whose IP address has changed starts 10 s late, once.
+
+## Two servers that find no mark
+
+A server that found no mark wrote its own and waited for nobody. If it was slow to do so, another had opened the drive, and saw that only at its next reading. To wait 10 s instead would delay every new drive.
+
+Now they use the fast path of Lamport's mutual exclusion. A server writes its name to a second block, the *door*, reads the mark again, and writes a claim. It takes the drive at once only if the door still has its name,
+and less than 5 s have passed since that reading. At most one server can find that. Any other waits 10 s, as for a drive that has moved.
+`two_servers_that_find_no_mark_never_both_open_a_device` catches `door-is-not-checked`.
+
+**The cost.** Four more requests at a drive's first start. If its server is stopped among them, the next start is 10 s late.
+
+**An attempt that failed.** We also took the lease before formatting a blank drive. But the mark and the door lie in the first MiB, which must be all zeros for a drive to count as blank. So the server then refused
+its own drive as foreign, and two tests in `twins.rs` failed. To overlook a valid mark there is not enough: a power cut can tear it, and it then looks like somebody's data, which promise D7 forbids us to format.
+
+**The review** of these two fixes and the next ran 1,499 random schedules of pauses, restarts and failed readings, with 393 changes of owner. In none did a server write after the other had.
+It reproduced the next fix's cost: a bad sector under the mark, with a pause of 5 s, leaves the drive hung until a restart.
 
 ## An owner that could not reach the device
 
 A failed reading of the mark renewed the lease, so that one bad sector would not cost the drive. So an owner whose cable was pulled kept its lease for ever. If the drive was then given to another server and the
-cable put back, it wrote for up to a second before it next read the mark. Now a failed reading renews nothing while the drive's other requests fail too, and its probes make sure that there are some.
-`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. The cost is that a drive whose mark is a bad sector needs a restart after its path has been down for 5 s. A review by reading found nothing more.
+cable put back, it wrote for up to a second before it next read the mark. A first fix renewed nothing while the drive's other requests failed too. That left an owner whose path failed only the readings of the mark:
+it missed a claim, and both servers wrote.
+
+Now a failed reading never renews the lease. While the lease lasts, the owner writes its mark again instead, and that renews it. The write mends a bad sector. It also wipes out a claim that the owner has missed,
+before the claimant's wait is over, and the claimant stops. Our first version let such a write be held up, land on a new owner's mark, and later pass for proof that there had been none. So a drive
+is given up if that write ends over 5 s after the lease.
+
+`a_server_that_cannot_reach_its_device_loses_its_lease` catches `unplugged-owner-keeps-its-lease`. `an_owner_that_cannot_read_its_mark_lets_no_claim_pass` catches `unread-mark-renews-the-lease` and `late-rewrite-counts`.
+
+**The cost.** A drive needs a restart if its mark is unreadable when its lease has run out, as after a pause of 5 s, or if it hangs for 9 s on that write. A drive whose mark can be neither read nor written serves nothing.
 
 ## A write that is held up
 

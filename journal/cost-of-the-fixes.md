@@ -83,3 +83,21 @@ Not timed: failovers, floods of small writes, and the reading that [precedes an 
 
 We stopped each run of `holdfast-lab stall` after 200 s, so the rack's figures are from one or two tries each, and one run reached neither fault.
 A failover may be some 10 ms slower. Not timed: one with a manager down, and a drive that is all but full.
+
+## With all the fixes
+
+`79b26d2` against `20fa78c`, by the same method.
+
+| | `79b26d2` | `20fa78c` |
+|---|--:|--:|
+| Commit p50, µs | 381, 375, 445 | 567, 567, 619 |
+| Commit p99, ms | 1.81, 1.64, 1.61 | 2.21, 2.10, 2.16 |
+| Commit p99.9, ms | 3.4, 5.4, 3.8 | 7.5, 6.7, 4.7 |
+| Longest commit, ms | 7.4, 8.0, 8.2 | 18.2, 21.1, 7.0 |
+| Flush with nothing to save, p50, µs | 103, 101, 119 | 250, 249, 271 |
+| Writing 1 GiB, s | 0.86, 0.81, 0.89 | 1.06, 1.20, 1.06 |
+| Writing it again, s | 0.77, 0.79, 0.88 | 1.07, 1.02, 1.11 |
+| Servers' CPU for each write, µs | 655, 642, 882 | 970, 969, 977 |
+
+Commits cost what they did in the table above. Large writes now take a quarter to a third longer than before the fixes, which that table did not show. A copy now
+[saves what is settled every 1,024 blocks](bug-full-drive-keeps-nothing.md#the-last-writes-are-held-twice), which may be why; we did not time it alone. Failovers were not timed again.

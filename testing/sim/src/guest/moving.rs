@@ -135,8 +135,10 @@ impl World<'_> {
                 here.into_iter().for_each(|id| _ = self.cast(id, Part::Running));
             } else if also_at == Some(host) {
                 let old = at_home.first().and_then(|&id| self.guest_mut(id));
-                let old =
-                    old.map(|it| (it.may_be_refused || it.depends_on.is_some(), it.generation));
+                // Another cut invites nobody.
+                let had_rival =
+                    |it: &Guest| it.may_be_refused || it.depends_on.is_some() || it.boots_uninvited;
+                let old = old.map(|it| (had_rival(it), it.generation));
                 self.stop_guests(|it| it.disk == number);
                 self.disks[number].history.guest_died();
                 if let Some((had_rival, generation)) = old {

@@ -33,3 +33,10 @@ power. The planted bugs are `unwitnessed-drop-is-accepted-at-once` and `lost-con
 would have taken seconds when a full fleet lost a rack. A manager now looks at 128.
 A second reading, once drives that have long been silent were offered too, found no fault. Such a drive erases nothing without a manager's release, and is trimmed like any standby. But if there is one, a drop without a
 witness always takes the extra round.
+
+## Beside a limping copy
+
+**This is still open.** It was found after the last fix, by seed 45001 of `cut-offs-in-turn`, and no fix has been tried. A group had left out a limping copy, which was running. Its witness hung, and so did the cluster's other two
+drives, so there was nobody to offer. The group dropped the witness, and did not count the limping copy again, as it does when a counted copy fails. After the cut, one dead server then needed `trust-survivor`. No saved write is at stake.
+
+The story `standbys-hang-beside-a-limp` failed in 3 runs of 3, and in 1 of 1 before the fix above. Without the limp it failed in 0 of 3. A fix would call such a copy back before the group goes on without a witness.

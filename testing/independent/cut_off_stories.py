@@ -16,6 +16,8 @@ from faults import (
     destroy,
     destroy_two_racks,
     erase_etcd,
+    extra_volume,
+    faulty,
     fill,
     find_blocks,
     frozen,
@@ -433,3 +435,24 @@ def cut_off_write_rots_on_two(w):
     cluster.wait_healthy()
     cluster.must("scrub", "--wait")
     w.do("the volume to be read", group.guest.read_back)
+
+
+@story_alone(light_load=True, set=["manager.probation=10m"], ends_stalled=True)
+def standbys_hang_beside_a_limp(w):
+    """A copy is left out for limping, but works. All drives that could be its witness hang before a cut, and one copy does not return."""
+    cluster, tenant = w.cluster, ColdTenant(w, 24 * MIB)
+    cluster.must("balancer", "pause")
+    limping, dead, survivor = shuffled(w, list(holders(w, tenant.writes[0][0])))
+    with slowed(w, [limping], 20_000), extra_volume(w, "busy", 24 * MIB, queues=8):
+        require(comes_true(lambda: cluster.status()["limps"], 60), "no probation")
+    time.sleep(6)
+
+    def save():  # Only this group is asked, since others have lost more.
+        tenant.guests["t"].submit([request("write", 0, BLOCK, fua=True)])
+
+    with faulty(w, [it for it in cluster.named("server") if it not in (limping, dead, survivor)], hung=True):
+        w.spawn(save).join(20)
+        time.sleep(3)
+        w.cut("--servers")
+    start_all_but(w, dead)
+    w.do(f"a write after a cut, without {dead}", save)

@@ -12,7 +12,7 @@ use holdfast_store::{OWNER_ADDRESS, PROBE_ADDRESSES};
 use holdfast_wire::Node;
 use holdfast_wire::control::DriveState;
 
-use crate::{BLOCKS, formatted, shard_on};
+use crate::{BLOCKS, formatted, shard_at, shard_on};
 
 const TURN: Duration = Duration::from_millis(20);
 const TURNS_A_SECOND: usize = 50;
@@ -277,20 +277,44 @@ fn known_bug_a_write_that_is_held_up_outlasts_its_lease() {
     }
 }
 
-/// It takes that for a bad sector, which must not cost the drive.
+/// To the owner that looks like a bad sector, which must not cost the drive.
 #[test]
-#[should_panic(expected = "both servers have the device open")]
-fn known_bug_an_owner_that_cannot_read_its_mark_misses_a_claim() {
+fn an_owner_that_cannot_read_its_mark_lets_no_claim_pass() {
+    // It is paused for a while too, at each point of a renewal.
+    for (pause, after) in [0, 4, 6, 15].into_iter().flat_map(|it| (0..60).map(move |n| (it, n))) {
+        let mut rig = Rig::in_use();
+        rig.blind = Some(0);
+        rig.run(&[0], after);
+        rig.run(&[1], pause * TURNS_A_SECOND);
+        rig.run(&BOTH, 30 * TURNS_A_SECOND);
+        assert!(pause > 0 || rig.open() == [true, false], "it lost the drive to a bad sector");
+        rig.blind = None;
+        rig.run(&BOTH, 3 * TURNS_A_SECOND);
+        let has_lost_it = rig.writers != [0];
+        assert!(
+            !has_lost_it || (rig.writers == [0, 1] && !rig.open()[0]),
+            "{pause} s after {after}"
+        );
+        assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+    }
+}
+
+#[test]
+fn a_server_waits_for_its_namesake_on_another_machine() {
     let mut rig = Rig::in_use();
-    rig.blind = Some(0);
-    rig.run(&BOTH, 30 * TURNS_A_SECOND);
-    assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+    rig.servers[1] = shard_at("a", [127, 0, 0, 2], &Claims::default(), 1);
+    rig.servers[1].add_drive("shared".into(), BLOCKS, Default::default());
+    for _ in 0..30 * TURNS_A_SECOND {
+        rig.run(&BOTH, 1);
+        assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+    }
+    assert!(rig.is_ousted(0) && rig.open() == [false, true]);
 }
 
 /// To the second, the mark looks like its own from before a restart.
 #[test]
 #[should_panic(expected = "both servers have the device open")]
-fn known_bug_two_servers_under_one_name_both_keep_a_device() {
+fn known_bug_two_servers_under_one_name_and_address_both_keep_a_device() {
     let mut rig = Rig::in_use();
     rig.servers[1] = shard_on("a", &Claims::default(), 1);
     rig.servers[1].add_drive("shared".into(), BLOCKS, Default::default());
@@ -298,17 +322,48 @@ fn known_bug_two_servers_under_one_name_both_keep_a_device() {
     assert_ne!(rig.open(), [true; 2], "both servers have the device open");
 }
 
-/// The second has found no mark, and writes its own only when the first has opened the drive.
+/// Each is paused at each point of its start, and the one that began first may then be restarted.
 #[test]
-#[should_panic(expected = "both servers have the device open")]
-fn known_bug_two_servers_that_find_no_mark_both_open_a_device_for_a_moment() {
-    for pause in 1..30 {
+fn two_servers_that_find_no_mark_never_both_open_a_device() {
+    let leads = (0..30).flat_map(|first| (0..30).chain([60]).map(move |it| (first, it)));
+    for ((first, second), restarts) in leads.flat_map(|it| [(it, false), (it, true)]) {
         let mut rig = Rig::new(formatted(1));
-        rig.run(&[1], pause);
-        rig.run(&[0], TURNS_A_SECOND + 10);
-        for _ in 0..TURNS_A_SECOND {
+        rig.run(&[1], first);
+        rig.run(&[0], second);
+        if restarts {
+            rig.run(&[1], 1);
+            rig.servers[1] = started(1);
+        }
+        for _ in 0..3 * TURNS_A_SECOND {
             rig.run(&BOTH, 1);
             assert_ne!(rig.open(), [true; 2], "both servers have the device open");
         }
+        assert!(rig.writers.len() <= 1, "paused after {first} and {second}");
     }
+}
+
+/// The second has found it blank, and formats it only when the first has opened it.
+#[test]
+#[should_panic(expected = "it formats the other server's store")]
+fn known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another() {
+    for pause in 1..30 {
+        let mut rig = Rig::new(SimDrive::new(BLOCKS, SimConfig::default()));
+        rig.run(&[1], pause);
+        rig.run(&[0], 2 * TURNS_A_SECOND);
+        if rig.open()[0] {
+            rig.writers.clear();
+            rig.run(&BOTH, TURNS_A_SECOND);
+            assert!(!rig.writers.contains(&1), "it formats the other server's store");
+        }
+    }
+}
+
+/// It comes before the owner has mended the mark. Both stop at the owner's next reading.
+#[test]
+#[should_panic(expected = "both servers have the device open")]
+fn known_bug_a_server_that_finds_the_mark_ruined_opens_a_device_in_use() {
+    let mut rig = Rig::in_use();
+    rig.device.make_unreadable(OWNER_ADDRESS);
+    rig.run(&[1], TURNS_A_SECOND);
+    assert_ne!(rig.open(), [true; 2], "both servers have the device open");
 }

@@ -210,6 +210,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A removal left another drain with nowhere to go](bug-removal-strands-a-drain.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)
+- [A survivor dies just as a second copy is counted](bug-survivor-dies-as-a-copy-is-counted.md)
 - [A survivor waited for every manager](bug-survivor-waits-for-every-manager.md)
 - [The survivor of two drives waited for an operator](bug-survivor-of-two-is-held.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)

@@ -771,9 +771,9 @@ def witness_named_again(w):
     read_from_old_copy_and_witnesses(w, objects)
 
 
-def read_from_old_copy_and_witnesses(w, objects):
+def read_from_old_copy_and_witnesses(w, objects, absent=()):
     cluster = w.cluster
-    cluster.start()
+    start_all_but(w, *absent)
     reading = w.send("cold", [request("read", offset, MIB) for offset in objects])
 
     def is_read():

@@ -5,7 +5,10 @@ Those with a `ColdTenant` draw what happens before, during and after that, so gi
 
 import itertools
 import os
+import re
 import time
+from pathlib import Path
+from signal import SIGKILL
 
 from cluster import GONE, PATIENCE, wait_until
 from copy_stories import read_from_old_copy_and_witnesses
@@ -456,3 +459,30 @@ def standbys_hang_beside_a_limp(w):
         w.cut("--servers")
     start_all_but(w, dead)
     w.do(f"a write after a cut, without {dead}", save)
+
+
+@story_alone(**ColdGroup.OPTIONS | dict(set=["manager.urgent-grace=1s"]))
+def survivor_dies_as_a_copy_is_counted(w):
+    """An old copy has caught up and been counted, but has not served, when it and the lone survivor lose power. Only the old copies return."""
+    cluster, group = w.cluster, ColdGroup(w, 1024 * MIB)
+    survivor, back, away = group.copies
+    number = cluster.json("volume", "show", "cold")["groups"][0]
+    log, counted = Path(cluster.layout[survivor]["log"]), rf"group=g{number} .* counted=\[\w+, \w+\] .* why=JoinerCounted"
+    with slowed(w, group.servers, 200_000):  # The survivor's recruit is then far from whole.
+        w.cut(back, away)
+        group.save([0], BLOCK)
+        require(not re.search(counted, log.read_text()), "the recruit was counted first")
+        cluster.start(back)
+        pids = cluster.pids()
+        w.send("cold", *[[request("write", offset, BLOCK) for offset in group.objects[:8]] for _ in range(400)])
+        require(comes_true(lambda: re.search(counted, log.read_text()), 60), "no second copy is counted")
+        set_faults(w, [server for server in group.servers if server != back])
+        time.sleep(0.2)  # The witness begins the new epoch, but the slow old copy has yet to.
+        for name in (survivor, back):  # At once, which the command cannot do.
+            os.kill(pids[name], SIGKILL)
+        w.cut(survivor, back)
+    start_all_but(w, survivor)
+    writing = w.send("cold", [request("write", 0, BLOCK, fua=True)])
+    if not comes_true(lambda: not writing.is_alive(), PATIENCE):
+        w.complain("service", "no old copy has succeeded the survivor")
+    read_from_old_copy_and_witnesses(w, group.objects, absent=[survivor])

@@ -590,3 +590,52 @@ Its unit test covers it.
 It ran `map rebuild` as the dark servers were starting, and failed if the map was called current and later refused. But until a drive has reported, nobody can know of a change that only it has heard of (Q14).
 So the check was wrong. The story now asks three times. While those servers are dark, which it never tried before, and as they start, the map may be called current only if no write was answered without the failed drives.
 Once every manager has heard every drive, the old rule applies. It catches `failed-drives-are-not-waited-for` (1 run of 1). A reviewer found a gap in each of the two changed stories, and both were closed as proposed.
+
+### Stories for the latest fixes
+
+| Story | On `bee96b77` | After the fix |
+|---|---|---|
+| `cut-off-write-rots-on-two` | Lost a block in 3 runs of 3 | Failed in 0 of 3 |
+| `deaf-clients-lose-their-disks` | Used 1,328 MiB, in 1 run of 1 | Failed in 0 of 3 |
+| `copy-dies-with-both-standbys` | Passed its one run, so it is no evidence for the fix | Failed in 0 of 4 |
+| `cut-off-write-and-many-epochs` | Not run | Failed in 0 of 4 |
+
+### Before and while the fixes landed
+
+| Commit | What was run | Runs | Failed |
+|---|---|--:|---|
+| `bee96b77` | Every story, seed 41001 | 201 | 3: two known issues, and `cut-offs-in-turn`, which met one of them |
+| `9323d3b5` | Every story, seed 42001, and `cut-offs-in-turn` with ten seeds | 217 | 1: `early-destination` |
+| `81a080d5`, `fd5279e1` | Stories about ownership, rot, cut-off writes and the map | 88 | 1: `early-destination` |
+| `836ae8e3` | Every story, seed 45001 | 208 | 2: `early-destination`, and `cut-offs-in-turn`, which found the first bug below |
+| `bee96b77`, `9323d3b5`, `836ae8e3` | Stories at random for 90 s, with 6,340,133 requests | 49 | 0 |
+
+Two bugs were new. Both are stalls that `trust-survivor` is the way out of, both are on `bee96b77` too, and **both are open**.
+
+1. [A group that has left out a limping copy goes on without a witness](bug-both-standbys-hang-before-a-cut.md#beside-a-limping-copy) (L3).
+2. [A survivor dies just as a second copy is counted](bug-survivor-dies-as-a-copy-is-counted.md) (L5).
+
+### After the last fix, on `20fa78c7`
+
+| What was run | Runs | Failed | Rounds | Requests |
+|---|--:|--:|--:|--:|
+| Every story but the next, seed 46001 | 209 | **3** | 209 | not counted |
+| `survivor-dies-as-a-copy-is-counted`, which was written for the third failure, waiting 30 s | 3 | **3** | 3 | not counted |
+| Stories at random for 90 s, seeds 46101 to 46132 | 32 | 0 | 164 | 3,787,900 |
+
+The random runs had three, four or five racks. Half had `--partitions`, half `--second-fault` and half a grace of 2 s, and three ended in `accept-loss`. The load average was 50 to 230 on 32 cores.
+
+No run lost a saved write, read stale or torn data, got a false success or had a process panic. No story said that it had missed its state. All the failures are the system's.
+
+| Story | Row | What happened |
+|---|---|---|
+| `early-destination` | G8, O4 | A destination gets `EIO`. It is a known issue. |
+| `standbys-hang-beside-a-limp` | L3 | The first bug above. |
+| `draining-a-full-drive` | L5 | It met the second by chance, and can do so again. |
+
+### What this does not show
+
+- Each story ran once on the last commit, and the random runs had about five rounds each. Both new bugs had hidden through earlier runs of the very stories that found them.
+- Of the README's known issues, only those three have stories. None of those under "Lost data" has one.
+- No story was written for the fixes that need a very large or full drive, a full table of metadata, a late message or a rebuild's embargo, nor for those that were merged last.
+- No real drive lost power, and no real QEMU took part.

@@ -64,22 +64,34 @@ def arguments():
         help="mixed draws one whenever servers are started",
     )
     parser.add_argument("--set", action="append", default=[], help="as for `holdfast local up`")
+    # Leaves the drives to the story; the gain was not measured. No reason for the default is
+    # recorded, but it checks less. Give it for a story that needs the drives to itself. No journal
+    # entry covers it; see README.md here.
     parser.add_argument("--light-load", action="store_true", help="one loaded volume, and no tenants")
+    # Reaches failures that take two faults; the gain was not measured alone. No reason for the
+    # default is recorded. Give it in some of the random runs, as half did in
+    # journal/independent-check.md.
     parser.add_argument("--second-fault", action="store_true", help="keep something else wrong in each round")
     parser.add_argument("--unaligned", type=float, default=0.2, help="share of requests that cut across blocks")
     parser.add_argument("--snapshots", type=int, default=8, help="how many each tenant keeps")
     parser.add_argument("--scattered-mib", type=int, default=4, help="data of the tenant who scatters it")
     parser.add_argument("--pause", type=float, default=0.015, help="mean seconds between a queue's batches")
+    # Checks promise C8; the gain was not measured. No reason for the default is recorded, but it
+    # destroys data on purpose. Give it in a few runs, as in journal/independent-check.md.
     parser.add_argument("--end-in-loss", action="store_true", help="finish with a round of accept-loss")
     parser.add_argument("--dir", help="where to make the cluster's folder")
     parser.add_argument(
         "--keep", choices=["always", "on-failure", "never"], default="on-failure", help="that folder"
     )
+    # Adds broken links; the gain was not measured. No reason for the default is recorded, but it
+    # needs root. Give it in some of the random runs, as half did in journal/independent-check.md.
     parser.add_argument(
         "--partitions",
         action="store_true",
         help=f"add {', '.join(NETWORK_STORIES)}; it implies --unshare",
     )
+    # Keeps checks from meeting on a port; there is no gain to measure. It needs root, so give it
+    # when several run at once. No journal entry covers it; see README.md here.
     parser.add_argument("--unshare", action="store_true", help="use a private network and mounts; needs root")
     options = parser.parse_args()
     options.partitions |= bool(set(options.stories) & set(NETWORK_STORIES))

@@ -38,6 +38,9 @@ pub struct Cli {
 pub enum LogFormat {
     Text,
     /// One object on each line.
+    // Gives a log collector fields to search; neither gain nor cost was measured, and no reason for
+    // the default is recorded. Choose it when a program reads the logs. No journal entry covers it;
+    // see docs/operating/monitoring.md.
     Json,
 }
 
@@ -62,6 +65,9 @@ fn run() -> anyhow::Result<()> {
 
 /// Sends logs to stderr.
 pub fn start_logging(format: LogFormat) {
+    // HOLDFAST_LOG=debug adds detail; its cost was not measured. No reason for `info` is recorded,
+    // but lines that are not read in time are dropped. Turn it up to trace a fault. No journal
+    // entry covers it; see docs/operating/monitoring.md.
     let filter = EnvFilter::try_from_env("HOLDFAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log);
     match format {

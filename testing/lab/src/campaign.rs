@@ -93,6 +93,9 @@ struct Shape {
 #[derive(Clone, Copy, ValueEnum)]
 enum CuttableDrives {
     Sim,
+    // Tests the production drive path, under a cache that is not our code; the gain was not
+    // measured. No reason for the default is recorded, but this needs nbdkit and nbdfuse. Choose it
+    // after a change to that path. journal/independent-check.md lists its runs.
     Cached,
 }
 

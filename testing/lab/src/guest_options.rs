@@ -13,6 +13,9 @@ pub struct GuestOptions {
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// Give the guest its disks by vhost-user-blk instead of NBD.
+    // Tests the other frontend under a real guest: 150 cuts and kills lost none of 21,392
+    // transactions. No reason for the default is recorded, but NBD is the guests' default too. Turn
+    // it on after a change to that frontend. See journal/vhost-user.md.
     #[arg(long)]
     vhost_user: bool,
     /// Where to make the cluster's folder, which is kept if the run fails [default: the temporary folder]

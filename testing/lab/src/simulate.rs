@@ -45,6 +45,9 @@ pub struct Simulate {
     #[arg(long)]
     threads: Option<NonZero<usize>>,
     /// Also fail if one of the rare paths never ran.
+    // Shows that the seeds reached every rare path, as each range of 6,000 did in
+    // journal/long-runs.md; no other gain was measured. No reason for the default is recorded, but
+    // a few seeds cannot reach them all. Turn it on for thousands of seeds.
     #[arg(long)]
     every_path: bool,
 }

@@ -27,6 +27,10 @@ pub struct SimulateFleet {
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     going_dark: Duration,
     /// Make three servers limp while every guest commits, and cut no power.
+    // Measures limps at full size: commit p99 was 7.6 ms before, 30 at first and 7.2 after ten
+    // seconds. Off because it takes the place of the power cuts. Turn it on after a change to how
+    // limps are handled. No journal entry covers this run; the figures are in docs/scale.md, and
+    // the design is in journal/limping.md.
     #[arg(long)]
     limps: bool,
     /// How many copysets managers found, or one for each drive if that is more. A very large number

@@ -8,6 +8,10 @@ const PLAIN: Bounds = Bounds {
     writes: 1,
     peerings: 2,
     swaps: 1,
+    // This, `bad_drive` and `guest_dies` each add a kind of fault, and are off here because states
+    // multiply: searches with two writes, three peerings and a bad drive gave no verdict in five
+    // minutes. Turn one on in a search for a rule that needs it. journal/modelling-the-protocol.md
+    // has the size of each search.
     delayed_proposals: false,
     cuts: 1,
     bad_drive: false,

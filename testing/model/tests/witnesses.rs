@@ -9,6 +9,10 @@ const ONE_DROP: Bounds = Bounds {
     writes: 2,
     peerings: 2,
     swaps: 1,
+    // This and `all_take_deltas` add the rules for lost copies, and `only_witnesses_change` narrows
+    // a search so that it can go deeper. No reason for the defaults is recorded, but searches grow:
+    // one with a lone survivor and three changes of the record had 19.7 million states
+    // (journal/witnesses.md). Turn each on for the rules that need it.
     lone_survivor: false,
     all_take_deltas: false,
     only_witnesses_change: false,

@@ -7,6 +7,9 @@ use std::sync::LazyLock;
 
 /// Whether the bug called `name` is switched on, by `HOLDFAST_PLANT=name`.
 pub fn planted(name: &str) -> bool {
+    // It shows that a test can fail; there is no gain to measure. Unset by default, because each
+    // bug breaks a rule on purpose. Set it only in the patched copy, to try one bug. See
+    // journal/planted-bugs-as-patches.md.
     static CHOSEN: LazyLock<Option<String>> =
         LazyLock::new(|| std::env::var("HOLDFAST_PLANT").ok());
     CHOSEN.as_deref() == Some(name)

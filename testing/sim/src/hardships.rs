@@ -4,6 +4,10 @@
 //! before anyone reads it, and a catch-up that takes a millisecond is never hit by the next fault.
 //! So a bug of that kind shows only in a run that has neither.
 
+// All are off unless the seed draws them, as a quarter of the stormy seeds do, so that the others
+// stay as they were. Before them, 21,513 seeds passed while a dozen ways to lose saved data were
+// present. The gain of each alone was not measured. Turn them on together, in a profile that hunts
+// such bugs. See journal/simulating-a-real-site.md.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hardships {
     /// Guests' writes move on through many objects, and seldom come back.

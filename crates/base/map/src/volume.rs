@@ -52,6 +52,8 @@ pub enum CacheMode {
     #[default]
     WriteBack,
     /// A write is acknowledged only once it is durable.
+    // Not the default, because it is slower. `Cache` in crates/holdfast/src/commands/volume.rs says
+    // what it gains and when to choose it, from journal/commit-trade-offs.md.
     WriteThrough,
 }
 
@@ -60,6 +62,8 @@ pub enum CacheMode {
 #[serde(default, deny_unknown_fields)]
 pub struct RateLimits {
     /// Requests of any size each second. Flushes are not counted.
+    // Both are off by default. `Limits` in crates/holdfast/src/commands/volume.rs says what they
+    // gain and when to set them, from journal/fair-shares.md.
     pub iops: Option<NonZeroU64>,
     pub bytes_per_second: Option<NonZeroU64>,
 }

@@ -230,10 +230,16 @@ pub struct OpenOptions {
     /// Instead of [`OpenError::HistoryLost`], open with the longest intact prefix of the changes
     /// and with [`Store::starts`](crate::Store::starts) durably reset to 0, which marks the drive
     /// as outdated.
+    // Keeps a damaged drive in use; the gain was not measured. Off because it drops changes that
+    // may have been saved. Turn it on only where other copies have them, as a server does. No
+    // journal entry covers the choice; see docs/design/on-disk-format.md.
     pub salvage: bool,
     /// Fresh randomness for each opening, since the store has no source of its own.
     pub entropy: u64,
     /// For commits. Checkpoints and recovery always use barriers. Nothing on the drive depends on
     /// it, so it may differ at each opening.
+    // Barriers unless the caller picks FUA, which took a lone commit from 76 system calls to 44 on
+    // a device with no cache, but cut the best rate by 40% on a disk with a cache and no native
+    // FUA. Pick it for a drive that has it natively, or has no cache. See journal/fua.md.
     pub sync_method: SyncMethod,
 }

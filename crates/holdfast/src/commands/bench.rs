@@ -37,6 +37,8 @@ pub struct Args {
     #[arg(long)]
     force: bool,
     /// Measure over vhost-user-blk instead of NBD. The volumes must be a Holdfast gateway's, on this host.
+    // The median commit was 11 to 17% shorter than over NBD. Off because NBD works with any server.
+    // Turn it on to measure what vhost-user guests get. See journal/vhost-user.md.
     #[arg(long)]
     vhost_user: bool,
 
@@ -59,6 +61,9 @@ pub struct Args {
     #[arg(long, value_parser = parse_size, help_heading = "Workload")]
     span: Option<u64>,
     /// Do not write the whole span first. Reads then go to what the run itself wrote.
+    // Saves the time of the fill, which was not measured. No reason for the default is recorded,
+    // but without a fill, reads reach only what the run wrote. Give it for volumes that are filled
+    // already. No journal entry covers it; see docs/benchmarks.md.
     #[arg(long, help_heading = "Workload")]
     no_fill: bool,
     /// Fixes the due times. The data is new in every run regardless.
@@ -81,6 +86,9 @@ pub struct Args {
     #[arg(long, value_name = "WAIT", value_parser = parse_duration, help_heading = "Measuring")]
     max_p99: Option<Duration>,
     /// Hold the worst volume to --max-p99, rather than all commits together.
+    // Finds the rate that the unluckiest volume bears. Off because that volume's p99 is mostly
+    // noise in a short run: 787 µs against 397 overall, from 170 commits. Turn it on in runs that
+    // are long enough for the quietest volume. See journal/main-job.md.
     #[arg(long, requires = "max_p99", help_heading = "Measuring")]
     per_volume: bool,
     /// The width of a point in the time series [default: 100ms, or a thousandth of a long run].
@@ -93,6 +101,9 @@ pub struct Args {
     #[arg(long, help_heading = "Measuring")]
     threads: Option<usize>,
     /// Poll instead of sleeping: more punctual, but each thread takes a whole core.
+    // At 2,000 commits a second it cut the generator's p99 lateness from 112 to 16 µs. Off because
+    // its CPU for each write rose from 60 to 498 µs, which swamps the machine's figure. Turn it on
+    // when waits matter and CPU does not. See journal/main-job.md.
     #[arg(long, help_heading = "Measuring")]
     spin: bool,
     /// Fail if a request goes unanswered for this long, reconnections included.

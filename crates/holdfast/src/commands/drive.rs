@@ -77,6 +77,10 @@ struct Bench {
     #[arg(long, value_name = "TIMES", default_value_t = 2.0)]
     overwrites: f64,
     /// Measure what compaction is worth, by going without it.
+    // Small writes were faster without it: 80,667 a second against 74,293 at depth 64, in one run
+    // each of an earlier design (journal/store-compaction.md). Compaction stays, because a store
+    // without it never recovers once a flood has scattered its free space
+    // (journal/store-ageing.md). Give this only to repeat that comparison.
     #[arg(long)]
     no_compaction: bool,
     /// Numbers of 4 KiB writes to keep outstanding.

@@ -29,6 +29,9 @@ pub struct Args {
     retain_dir: Option<PathBuf>,
 
     /// For `holdfast local down`, which removes the shared memory as a reboot would.
+    // Lets a local cluster pretend that a host has rebooted; there is no gain to measure. 0 by
+    // default, because it tells the gateway that no guest has survived. Never set it on a real
+    // host. See journal/bug-lost-shared-memory-is-not-noticed.md.
     #[arg(long, hide = true, default_value_t = 0)]
     simulated_boot: u64,
 
@@ -39,16 +42,29 @@ pub struct Args {
 
     /// How long a busy thread looks for more work before it sleeps, while the machine has cores
     /// to spare. 0s saves CPU at light loads, and makes commits slower.
+    // Polling is on by default, and 0s is the mode that saves CPU. At 4,000 commits a second it
+    // took 453 µs of CPU for each write against 2,150, but the median commit took 635 µs against
+    // 271 (single runs). The commit wait comes first, so use 0s only where cores or power matter
+    // more. See journal/polling.md.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "1ms")]
     poll: Duration,
 
     /// Also serve attached volumes over TCP, write-through. A client needs TLS, and a certificate
     /// from `holdfast credential issue nbd-client` that names its volume.
+    // Lets clients on other machines, such as a backup host, use volumes. No gain was measured, and
+    // no reason for the default is recorded. It opens a port, is always write-through, and gives a
+    // writable volume one TCP client at a time
+    // (journal/bug-dead-tcp-connection-overwrites-saved-data.md). Turn it on for a client that
+    // cannot use the unix socket: docs/operating/security.md.
     #[arg(long, value_name = "ADDRESS:PORT")]
     nbd_listen: Option<SocketAddr>,
 
     /// Do without TLS there, so that anyone on this machine can use every volume. Loopback only.
+    // Admits clients that have no certificate; no gain in speed was measured. Off because any local
+    // user could then open any volume. Turn it on for a client such as `nbd-client`, on a machine
+    // whose users are all trusted. No journal entry covers the choice (see
+    // docs/operating/security.md); journal/bug-bare-name-enters-the-next-volume.md has a risk.
     #[arg(long, requires = "nbd_listen")]
     nbd_plain: bool,
 

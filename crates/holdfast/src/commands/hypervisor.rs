@@ -52,6 +52,11 @@ pub struct GuestDisk {
     target: String,
     /// Connect by vhost-user-blk, which bypasses QEMU. The guest's memory must be shared:
     /// give QEMU `-object memory-backend-memfd,id=ram,size=SIZE,share=on -machine memory-backend=ram`.
+    // The median commit was 11 to 17% shorter than over NBD, and the client used a fifth less CPU.
+    // A database's p99 was 39% longer, which later runs did not repeat; the gain in a real guest
+    // was not measured. NBD is the default and asks nothing of the guest's setup, whereas this lets
+    // the gateway read and write all its memory (docs/operating/hypervisors.md). Turn it on where
+    // commit waits matter and that is acceptable. See journal/vhost-user.md.
     #[arg(long)]
     vhost_user: bool,
     /// The gateway of the guest's host [default: this machine's]

@@ -26,6 +26,8 @@ pub struct Init {
     #[arg(long, value_name = "PORT", default_value_t = 2379)]
     etcd_port: u16,
     /// Which connections to encrypt: auto (all but loopback), always or never.
+    // `Encryption` says what `always` and `never` gain and when to choose them, from
+    // journal/trusting-no-hypervisor.md.
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     encryption: Encryption,
 }

@@ -47,6 +47,9 @@ enum Action {
     Down {
         /// Also free what a gateway that crashed has left in shared memory. Only for when its
         /// guests are gone: they would lose the writes that they had not flushed.
+        // Frees shared memory; how much was not measured. Off because a guest that still runs needs
+        // those writes. Give it when the guests are gone. No journal entry covers it;
+        // docs/performance.md shows it in use.
         #[arg(long)]
         discard_retained: bool,
     },
@@ -95,6 +98,8 @@ struct Up {
     #[arg(long, value_name = "ROLE.SETTING=VALUE", value_parser = parse_pair::<String>)]
     set: Vec<(String, String)>,
     /// Which connections to encrypt: auto (all but loopback), always or never.
+    // `Encryption` says what `always` and `never` gain and when to choose them, from
+    // journal/trusting-no-hypervisor.md.
     #[arg(long, value_name = "WHEN", default_value = "auto", env = "HOLDFAST_LOCAL_ENCRYPTION")]
     encryption: Encryption,
 }

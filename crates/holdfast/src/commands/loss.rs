@@ -37,14 +37,23 @@ pub struct AcceptLoss {
     chosen: Groups,
     /// Serve what an outdated copy still has, to salvage it. Guests then read old data with no
     /// error wherever it had been overwritten since.
+    // Keeps an outdated copy readable, which is mostly right; how much it saves was not measured.
+    // Off because it breaks the first promise on purpose. Give it only when there is no backup. See
+    // journal/accepted-losses.md.
     #[arg(long)]
     keep_old_data: bool,
     /// Give up even groups that have a counted copy left, because its drive was restored from an
     /// image. Without this, --all restarts those as `holdfast trust-survivor` does.
+    // Keeps an old image from being served as current; there is no gain to measure. Off because a
+    // sound survivor has every saved write, and this gives them up. Give it when that drive was
+    // restored from an image. See journal/accepted-losses.md and docs/operating/operations.md.
     #[arg(long)]
     distrust_survivors: bool,
     /// Accept no new loss, but let the copies be overwritten that have returned with newer writes since
     /// this command or `holdfast trust-survivor` was last given.
+    // Lets a returned drive rejoin its group; there is no gain to measure. Off because it may hold
+    // the only copy of saved writes. Give it once you have an image of the drive, or do not want
+    // them. See journal/bug-overruled-drive-is-overwritten.md.
     #[arg(long, conflicts_with_all = ["keep_old_data", "distrust_survivors"])]
     discard_newer: bool,
 }

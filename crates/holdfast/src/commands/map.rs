@@ -39,6 +39,9 @@ pub struct Rebuild {
     yes: bool,
     /// Go on without drives that are needed to be sure. Only for drives that are dead: it can undo
     /// saved writes, and recent changes to volumes.
+    // Gets a map back when too few drives answer; there is no gain to measure. Off because the
+    // missing drives may have gone on without the others, which leaves two histories. Give it only
+    // when they are dead. See journal/two-histories.md and docs/guides/backup.md.
     #[arg(long)]
     accept_missing: bool,
     /// Print what was found as JSON.

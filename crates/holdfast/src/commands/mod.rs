@@ -33,6 +33,10 @@ use clap::Subcommand;
 #[derive(clap::Args)]
 struct Metrics {
     /// Serve Prometheus metrics at /metrics here. Anyone who can reach it sees names and figures.
+    // Gives Prometheus this process's figures; the cost of serving them was not measured alone. No
+    // reason for the default is recorded, but the page needs no credential and names volumes. Turn
+    // it on in production, at an address that tenants cannot reach. See journal/watching.md and
+    // docs/operating/monitoring.md.
     #[arg(long, value_name = "ADDRESS:PORT")]
     metrics_listen: Option<SocketAddr>,
 }

@@ -74,6 +74,10 @@ pub enum Maintenance {
 #[derive(clap::Subcommand)]
 pub enum Balancer {
     /// Begin no more moves to even the drives out. Drains and rebuilds go on.
+    // Spares guests the moves, each of which briefly holds its group's requests; the gain was not
+    // measured. No reason for the default is recorded, but while paused nothing evens the drives
+    // out or gathers scattered copies. Pause only while moves are in the way. No journal entry
+    // covers it; see docs/operating/reshaping.md.
     Pause,
     /// Even the drives out again whenever they need it.
     Resume,

@@ -17,8 +17,16 @@ enum Choice {
     /// FUA on a drive that has it natively or has no volatile cache, and barriers on any other.
     Auto,
     /// Write, and then flush the drive's cache.
+    // Not the default, because where `auto` picks FUA, barriers cost more: 76 system calls for a
+    // lone commit against 44, on ext4 over a stand-in device. Choose it if `holdfast drive bench`
+    // shows FUA to be slower, as it may be on consumer NVMe under a flood. That gain was not
+    // measured. See journal/fua.md.
     Barrier,
     /// Send each write with force unit access (RWF_DSYNC).
+    // On a disk with a cache and no native FUA, forcing it cut p99 at 20,000 writes a second from
+    // 4.9 to 3.3 ms. Not the default, because the best rate there fell from 76,000 to 45,000.
+    // Choose it if `holdfast drive bench` shows a gain at your load. No drive with native FUA was
+    // measured. See journal/fua.md.
     Fua,
 }
 

@@ -62,6 +62,9 @@ pub struct Verify {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Expect every successful write to be saved, flushed or not.
+    // Catches the loss of unflushed writes too; the gain was not measured. Off because a write-back
+    // disk may lose those. Turn it on for a disk that is write-through. No journal entry covers it;
+    // see docs/design/testing.md.
     #[arg(long)]
     write_through: bool,
     /// Send no trims. For servers that do not read trimmed blocks back as zeros.

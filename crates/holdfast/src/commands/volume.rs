@@ -90,6 +90,9 @@ enum Action {
         #[arg(long)]
         gateway: Option<String>,
         /// Take it from the gateway that has it. Writes not yet flushed there are lost.
+        // Frees a volume from a host that cannot let go; there is no gain to measure. Off because
+        // unflushed writes there may be lost. Give it when that host is dead or cut off. No journal
+        // entry covers the choice; see docs/operating/operations.md.
         #[arg(long)]
         force: bool,
         /// Change the volume's cache mode.
@@ -101,6 +104,8 @@ enum Action {
     Detach {
         name: String,
         /// Take it even from under a guest, and do not wait for the gateway. Writes not yet flushed there are lost.
+        // As for `attach --force`: off because unflushed writes may be lost, and meant for a host
+        // that is dead or cut off. journal/bug-late-forced-detach.md has a risk.
         #[arg(long)]
         force: bool,
     },
@@ -123,6 +128,10 @@ enum Action {
 #[derive(clap::Args)]
 struct Limits {
     /// The most requests a second, not counting flushes. 0 for no limit.
+    // This and `bandwidth` cap a tenant outright; the gain to its neighbours was not measured. No
+    // reason for the default is recorded, but floods already make way for others without a limit.
+    // Set one to hold a tenant to a rate, or on drives slower than the assured 78 MiB/s, which
+    // nothing else protects. See journal/fair-shares.md.
     #[arg(long, value_name = "N")]
     iops: Option<u64>,
     /// The most bytes a second, read and written together, such as 200M. 0 for no limit.
@@ -144,6 +153,10 @@ enum Cache {
     /// A write is durable once a flush after it has returned.
     WriteBack,
     /// A write is durable once it has returned.
+    // Saves every write without relying on the gateway's retained writes, and gains no speed. Not
+    // the default, because one writer's commits of four writes fell from 896 to 533 a second on a
+    // disk, and from 198 to 92 with 2 ms flushes. Choose it for a guest that sends no flushes, or
+    // so as not to depend on retention. See journal/commit-trade-offs.md.
     WriteThrough,
 }
 

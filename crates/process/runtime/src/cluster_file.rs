@@ -28,6 +28,8 @@ pub struct ClusterFile {
     pub id: ClusterId,
     /// The name of this machine's gateway.
     pub gateway: Option<String>,
+    // `Encryption` says what `always` and `never` gain and when to choose them, from
+    // journal/trusting-no-hypervisor.md.
     #[serde(default)]
     pub encryption: Encryption,
     /// A manager's id is its position here.

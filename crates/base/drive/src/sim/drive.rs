@@ -23,6 +23,9 @@ pub struct SimConfig {
     pub sector: Sector,
     pub latency: Latency,
     /// A power cut spares the cache, and harms only writes in flight.
+    // Models a drive whose cache survives; there is no gain to measure. No reason for the default
+    // is recorded, but with it a cut cannot expose a missing flush. Turn it on to test such drives.
+    // No journal entry covers it; see docs/design/drives.md.
     pub power_loss_protection: bool,
 }
 

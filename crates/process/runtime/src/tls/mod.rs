@@ -33,8 +33,15 @@ pub enum Encryption {
     /// All but those on loopback.
     #[default]
     Auto,
+    // Encrypts loopback too, and gains no speed. Loopback is authenticated anyway, and in two noisy
+    // rounds encryption made p50 at 40,000 commits a second 1.8 and 1.16 times as long. Choose it
+    // to test or measure the encrypted path on one machine. See journal/trusting-no-hypervisor.md.
     Always,
     /// None between the processes, for measurements. The API and NBD are as with `Auto`.
+    // Saves the cost of encryption: on loopback, in two noisy rounds, encrypted streams of writes
+    // ran at 0.50 and 0.63 of the bare speed. The gain on a real network was not measured. Not the
+    // default, because tenants' data would cross the network in the clear. Choose it only for
+    // measurements. See journal/trusting-no-hypervisor.md.
     Never,
 }
 

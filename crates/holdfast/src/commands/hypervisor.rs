@@ -1,6 +1,6 @@
 //! The `holdfast volume` commands that deal with QEMU, libvirt and their images.
 //!
-//! Invariant: an import writes only to a volume that it has just made, and leaves none if it fails.
+//! Invariant: an import touches only the volume that it has just made, and leaves none if it fails.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Connection, Disk, Format, Image};
-use holdfast_manager::api::SnapshotName;
+use holdfast_manager::api::{ErrorKind, SnapshotName};
 use holdfast_map::CacheMode;
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Deletion};
@@ -83,7 +83,7 @@ impl Action {
             Self::Import { file, name, format } => {
                 let image = Image::open(&file, choose(format, &file)?)?;
                 let size = image.size_bytes.next_multiple_of(BLOCK_BYTES as u64);
-                client.create(&name, size, CacheMode::WriteBack)?;
+                let client = &client.about(&client.create(&name, size, CacheMode::WriteBack)?);
                 let copied =
                     uri(client, &name, timeout).and_then(|uri| image.import(&uri, progress_bar()?));
                 if let Err(error) = copied {
@@ -93,8 +93,10 @@ impl Action {
                             Deletion { force: true, with_snapshots: false },
                             timeout,
                         ) {
-                            Ok(_) => "nothing was imported".into(),
-                            Err(_) => format!("{name} is incomplete and must be deleted"),
+                            Err(error) if error.kind != ErrorKind::NotFound => {
+                                format!("{name} is incomplete and must be deleted")
+                            }
+                            _ => "nothing was imported".into(),
                         },
                     ));
                 }
@@ -105,7 +107,8 @@ impl Action {
             Self::Export { name, file, format } => {
                 let format = choose(format, &file)?;
                 let is_volume = name.parse::<SnapshotName>().is_err();
-                let volume = is_volume.then(|| client.show(&name)).transpose()?;
+                let volume = is_volume.then(|| client.count_clients(&name, timeout)).transpose()?;
+                let client = &volume.as_ref().map_or(client.clone(), |it| client.about(it));
                 ensure!(
                     volume.as_ref().is_none_or(|volume| volume.clients == 0),
                     "{name} is in use, so a copy would mix old and new data. Take a snapshot, and export that"

@@ -1,10 +1,10 @@
 //! `holdfast libvirt-hook`, which libvirt runs before a guest starts on this host or migrates to it.
 //!
 //! Invariant: it prints nothing, since libvirt would take that for a new description of the guest,
-//! and a guest whose sockets are already here starts without any manager.
+//! and a guest whose sockets are already here starts even if no manager answers.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -31,13 +31,19 @@ impl LibvirtHook {
             "prepare" => false,
             _ => return Ok(()),
         };
-        let mut sockets: Vec<PathBuf> = holdfast_hypervisor::disk_sockets(&xml)?;
-        // An offer left from an earlier migration may be about to lapse, so it is renewed.
-        sockets.retain(|socket| is_migrating || !socket.exists());
-        for name in sockets.iter().filter_map(|socket| gateway::volume_at(socket)) {
-            let client = Client::new(&ClusterFile::find(cluster)?);
-            if !is_migrating && !name.contains('@') {
-                let volume = client.show(name)?;
+        for socket in holdfast_hypervisor::disk_sockets(&xml)? {
+            let Some(name) = gateway::volume_at(&socket) else { continue };
+            let client = ClusterFile::find(cluster).map(|it| Client::new(&it));
+            let is_volume = !name.contains('@');
+            // A socket may be left from a volume that has moved on. It then gives only errors.
+            let is_left_over = || is_volume && client.as_ref().is_ok_and(|it| it.has_left(name));
+            // An offer left from an earlier migration may be about to lapse, so it is renewed.
+            if !is_migrating && socket.exists() && !is_left_over() {
+                continue;
+            }
+            let client = client?;
+            if !is_migrating && is_volume {
+                let volume = client.count_clients(name, TIMEOUT)?;
                 ensure!(
                     volume.clients == 0,
                     "{} cannot start here: {name} is in use through gateway {}. Stop the guest there, or migrate it",

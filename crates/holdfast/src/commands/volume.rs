@@ -182,6 +182,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             changed(client.create_limited(&name, size, cache.into(), limits)?, "Created")
         }
         Action::Limit { name, limits } => {
+            let client = client.as_of_now()?;
             let limits = limits.over(client.show(&name)?.limits);
             changed(client.limit(&name, limits)?, "Changed the limits of")
         }
@@ -198,6 +199,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             changed(client.flatten(&name, timeout)?, "Flattened")
         }
         Action::Resize { name, size } => {
+            let client = client.as_of_now()?;
             let bytes = match size {
                 NewSize::Exactly(bytes) => bytes,
                 NewSize::LargerBy(bytes) => client.show(&name)?.size_bytes.saturating_add(bytes),

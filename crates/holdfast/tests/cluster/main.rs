@@ -22,6 +22,7 @@ mod lost_disks;
 mod map_rebuild;
 mod migration;
 mod old_etcd;
+mod overtaken_commands;
 mod power;
 mod reshaping;
 mod rolling;

@@ -17,7 +17,7 @@ use holdfast_nbd::client::Client;
 
 use crate::in_use::Qemu;
 use crate::support::{
-    BLOCK, MIB, connect, expect_at, is_root, json, noise, refused, spec, spec_with,
+    BLOCK, MIB, connect, expect_at, is_root, json, noise, refused, save, spec, spec_with,
 };
 
 fn image() -> Result<Image> {
@@ -64,6 +64,40 @@ fn both_ends_are_connected_and_the_first_write_takes_the_volume() -> Result<()> 
     let _reader = open_at(&cluster, 2)?;
     source.disconnect();
     await_owner(&cluster, 2)?;
+    cluster.finish()
+}
+
+/// The host that a volume has just left keeps its sockets for a while, but is not invited.
+#[test]
+fn the_hook_is_not_misled_by_sockets_that_are_left_over() -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.run("volume create disk --size 4M")?;
+    let (uri, xml) = (cluster.run("volume uri disk")?, cluster.run("volume libvirt-xml disk")?);
+    let prepare = |cluster: &Cluster| {
+        let script = r#"echo "$1" | "$2" --cluster "$3" libvirt-hook guest prepare begin -"#;
+        let mut command = Command::new("sh");
+        command.args(["-c", script, "sh", &xml]);
+        command.args([spec().program, cluster.dir().join("cluster.toml")]);
+        command
+    };
+    let await_clients = |count: u32| {
+        let clients = || anyhow::Ok(json(&cluster, "volume show disk")?["clients"].take());
+        eventually("the clients to be counted", || Ok((clients()? == count).then_some(())))
+    };
+    let mut guest = open_at(&cluster, 2)?;
+    save(&mut guest, &noise(1, MIB))?;
+    await_clients(1)?;
+    refused(&mut prepare(&cluster), "in use through gateway gateway2")?;
+    guest.disconnect();
+    await_clients(0)?;
+    shell::run(&mut prepare(&cluster))?;
+    let mut guest = connect(&uri.trim().parse()?)?;
+    expect_at(&mut guest, 0, &noise(1, MIB))?;
+    save(&mut guest, &noise(2, MIB))?;
+
+    guest.disconnect();
+    cluster.stop(&cluster.having(Role::Manager)?)?;
+    shell::run(&mut prepare(&cluster))?;
     cluster.finish()
 }
 

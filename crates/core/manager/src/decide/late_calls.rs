@@ -35,7 +35,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Clone { snapshot, clone } => {
             [of_snapshot(map, snapshot, |_| Vec::new()), vec![Topic::name(&clone.name)]].concat()
         }
-        Request::Resize { name, .. } => of_volume(map, name, &[]),
+        Request::Resize { name, .. } => of_volume(map, name, &[Size]),
         Request::Flatten { name } | Request::CancelFlatten { name } => {
             of_volume(map, name, &[Flattening])
         }
@@ -45,7 +45,11 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Invite { name, .. } => of_volume(map, name, &[Attachment, VisitEnded]),
         Request::Detach { name, force: true } => of_volume(map, name, &[Attachment]),
         Request::Detach { name, force: false } => of_volume(map, name, &[Attachment, Release]),
-        Request::Delete { name, .. } => of_volume(map, name, &[]),
+        Request::Delete { name, .. } => {
+            // They go with it, so its caller must have seen them all.
+            let snapshots = map.volume_named(name).into_iter().flat_map(|it| &it.history.snapshots);
+            of_volume(map, name, &Vec::from_iter(snapshots.map(|it| SnapshotTaken(it.top()))))
+        }
         Request::CreateSnapshot { snapshot, .. } => {
             of_volume(map, &snapshot.volume, &[SnapshotDeleted])
         }

@@ -41,6 +41,7 @@ pub enum Aspect {
     Release,
     VisitBegun,
     VisitEnded,
+    Size,
     Limits,
     /// A flattening began or ended.
     Flattening,
@@ -135,6 +136,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
         (Aspect::Release, is_releasing(old) != is_releasing(new)),
         (Aspect::VisitBegun, !after.is_subset(&before)),
         (Aspect::VisitEnded, !before.is_subset(&after)),
+        (Aspect::Size, old.spec.size_bytes != new.spec.size_bytes),
         (Aspect::Limits, old.spec.limits != new.spec.limits),
         (Aspect::Flattening, old.history.flattening != new.history.flattening),
         (Aspect::SnapshotDeleted, old.history.snapshots.iter().any(|it| is_deleted(it.top()))),

@@ -108,6 +108,36 @@ fn a_late_call_spares_the_next_volume_of_that_name() {
     assert_too_late(&[], Request::Resize { name: "db".into(), size_bytes: 2 * SIZE }, anew);
 }
 
+/// `first` and `second` are both given as of one revision. Returns what the second is told.
+fn after_a_rival(first: Request, second: Request) -> Result<(), ErrorKind> {
+    let mut world = world();
+    let seen = revision(&mut world);
+    world.call_as_of(0, first, seen).expect("the first succeeds");
+    world.call_as_of(1, second, seen).map(drop).map_err(|it| it.kind)
+}
+
+fn resize(size_bytes: u64) -> Request {
+    Request::Resize { name: "db".into(), size_bytes }
+}
+
+#[test]
+fn a_delete_takes_no_snapshot_that_its_caller_has_not_seen() {
+    assert_eq!(after_a_rival(take("db@t"), delete_volume("db")), Err(ErrorKind::Outdated));
+    assert_eq!(after_a_rival(limit(100), delete_volume("db")), Ok(()));
+}
+
+#[test]
+fn a_resize_does_not_build_on_a_size_that_has_changed() {
+    assert_eq!(after_a_rival(resize(2 * SIZE), resize(3 * SIZE)), Err(ErrorKind::Outdated));
+}
+
+/// These are the requests of two `volume resize --size +1G` that have both seen the old size.
+#[test]
+#[should_panic = "it passes for a repeat"]
+fn known_bug_two_equal_growths_at_once_both_succeed_and_add_up_to_one() {
+    assert!(after_a_rival(resize(2 * SIZE), resize(2 * SIZE)).is_err(), "it passes for a repeat");
+}
+
 #[test]
 fn a_late_call_spares_later_drains_and_maintenance() {
     let (server, rack) =

@@ -61,6 +61,8 @@ pub struct Client {
     chosen: Arc<Mutex<Option<SocketAddr>>>,
     /// The revision that its changes name, if that is not to be the latest.
     seen: Option<u64>,
+    /// The name and id of the one volume that it may look at and change.
+    subject: Option<(String, VolumeId)>,
 }
 
 #[derive(Clone)]
@@ -118,12 +120,19 @@ impl Client {
             gateway: hypervisor.map(|it| it.name().to_owned()).or(cluster.gateway.clone()),
             chosen: Arc::default(),
             seen: None,
+            subject: None,
         }
     }
 
     /// The same client, as if it ran on that gateway's machine.
     pub fn at_gateway(self, gateway: Option<String>) -> Self {
         Self { gateway: gateway.or(self.gateway), ..self }
+    }
+
+    /// For a command of several steps. If the volume is deleted meanwhile, each later step finds that
+    /// it is gone, even if another has taken its name.
+    pub fn about(&self, volume: &VolumeInfo) -> Self {
+        Self { subject: Some((volume.name.clone(), volume.id)), ..self.clone() }
     }
 
     fn is_hypervisor(&self) -> bool {
@@ -177,7 +186,25 @@ impl Client {
     }
 
     pub fn show(&self, name: &str) -> Result<VolumeInfo, Error> {
-        self.call(&Call::get(volume_path(name, "")))
+        let volume: VolumeInfo = self.call(&Call::get(volume_path(name, "")))?;
+        if self.subject.as_ref().is_some_and(|&(_, id)| id != volume.id) {
+            let why = format!("{name} has been deleted meanwhile, and another volume has its name");
+            return Err(ErrorKind::NotFound.because(why));
+        }
+        Ok(volume)
+    }
+
+    /// Whether a manager says, within a few seconds, that this machine's gateway neither has the volume
+    /// nor is invited to it.
+    pub fn has_left(&self, name: &str) -> bool {
+        let call = Call::get(volume_path(name, ""));
+        let ask = || self.send::<VolumeInfo>(self.choose().ok()?, &call, READY_TIMEOUT).ok()?.ok();
+        self.gateway.as_ref().is_some_and(|here| {
+            ask().is_some_and(|volume| {
+                let is_invited = volume.visitors.iter().any(|it| it.gateway == *here && it.invited);
+                volume.gateway.as_ref() != Some(here) && !is_invited
+            })
+        })
     }
 
     /// With `fresh`, only reports written after the request count. See [`Status::healthy`].
@@ -264,7 +291,7 @@ impl Client {
 
     fn ask_delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
         let path = volume_path(name, &format!("?id={id}"));
-        self.call(&Call::delete(path)).map(|IgnoredAny| ())
+        self.call(&Call { seen: self.seen, ..Call::delete(path) }).map(|IgnoredAny| ())
     }
 
     /// Makes the next call choose a manager afresh.
@@ -279,6 +306,10 @@ impl Client {
     /// Fails if what the call depends on changes before it has taken effect.
     fn change<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         let seen = self.seen.map_or_else(|| self.revision(), Ok)?;
+        // A manager refuses the change if the name passes to another volume after that revision.
+        if let Some((name, _)) = &self.subject {
+            self.show(name)?;
+        }
         self.call(&Call { seen: Some(seen), ..call.clone() })
     }
 
@@ -287,7 +318,7 @@ impl Client {
     }
 
     /// For a command that looks before it changes anything. Its change names what it has looked at.
-    fn as_of_now(&self) -> Result<Self, Error> {
+    pub fn as_of_now(&self) -> Result<Self, Error> {
         Ok(Self { seen: Some(self.revision()?), ..self.clone() })
     }
 

@@ -93,7 +93,7 @@ impl Client {
     ) -> Result<VolumeInfo, Error> {
         let (looking, id) = (self.as_of_now()?, self.show_snapshot(to)?.id);
         let before = self.show(&to.volume)?;
-        let gateway = before.gateway.clone().filter(|_| !force);
+        let (gateway, same) = (before.gateway.clone().filter(|_| !force), self.about(&before));
         looking.take_from_guests(before, force, timeout)?;
         let detached = self.as_of_now()?;
         if self.show_snapshot(to)?.id != id {
@@ -107,7 +107,7 @@ impl Client {
         if gateway.is_none() {
             return rolled;
         }
-        rolled.and(self.attach(&to.volume, Attach { gateway, ..Attach::default() }, timeout))
+        rolled.and(same.attach(&to.volume, Attach { gateway, ..Attach::default() }, timeout))
     }
 
     pub fn clone_snapshot(
@@ -125,12 +125,13 @@ impl Client {
     pub fn flatten(&self, name: &str, timeout: Duration) -> Result<VolumeInfo, Error> {
         let mut volume: VolumeInfo =
             self.change(&Call::post(volume_path(name, "/flatten"), &()))?;
+        let same = self.about(&volume);
         let is_borrowed = volume.flattening && volume.gateway.is_none();
         if is_borrowed {
-            volume = self.attach(name, Attach::default(), timeout)?;
+            volume = same.attach(name, Attach::default(), timeout)?;
         }
         while volume.flattening {
-            volume = self.watch(volume, timeout, |now| !now.flattening)?;
+            volume = same.watch(volume, timeout, |now| !now.flattening)?;
             if volume.flattening && volume.state != VolumeState::Serving {
                 return Err(ErrorKind::Unavailable.because(format!(
                     "{name} is not being served, and its flattening will go on when it is; see \
@@ -139,7 +140,7 @@ impl Client {
             }
         }
         if is_borrowed && volume.clients == 0 {
-            volume = self.detach(name, false, timeout)?;
+            volume = same.detach(name, false, timeout)?;
         }
         volume.parents.is_empty().then_some(volume).ok_or_else(|| {
             ErrorKind::Conflict.because(format!(

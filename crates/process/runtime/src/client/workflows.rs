@@ -116,7 +116,37 @@ impl Client {
             self.check_snapshots_may_go(name, how.with_snapshots)?;
         }
         looking.take_from_guests(volume, how.force, timeout)?;
-        self.ask_delete(name, id)
+        if how.with_snapshots {
+            return self.ask_delete(name, id);
+        }
+        // That may have taken long. A manager refuses if a snapshot is taken after this second look.
+        let detached = self.as_of_now()?;
+        match self.show(name) {
+            Ok(now) if now.id == id && now.snapshots > 0 => {
+                self.check_snapshots_may_go(name, false)
+            }
+            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }?;
+        detached.ask_delete(name, id)
+    }
+
+    /// The volume, once its gateways have said how many clients it has. Until then it shows none.
+    pub fn count_clients(&self, name: &str, timeout: Duration) -> Result<VolumeInfo, Error> {
+        let silent = |now: &VolumeInfo| {
+            let owner = now.gateway.as_ref().filter(|_| now.state == VolumeState::Unconfirmed);
+            let visitor = now.visitors.iter().find(|it| it.invited && !it.ready);
+            owner.or(visitor.map(|it| &it.gateway)).filter(|_| now.clients == 0).cloned()
+        };
+        let volume = self.watch(self.show(name)?, timeout, |now| silent(now).is_none())?;
+        let Some(gateway) = silent(&volume) else { return Ok(volume) };
+        let way_out = match volume.gateway.as_ref() == Some(&gateway) {
+            true => "take the volume over with `holdfast volume attach --force`",
+            false => "shut it out with `holdfast volume dismiss`",
+        };
+        Err(ErrorKind::Unavailable.because(format!(
+            "{name} may be in use on gateway {gateway}, which does not answer; start it, or {way_out}"
+        )))
     }
 
     /// Detaches the volume if it is attached. Without `force`, only if it has no client.

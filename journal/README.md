@@ -145,9 +145,16 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A restored etcd denied a volume that had been created](bug-creation-is-answered-unnoted.md)
 - [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
+- [A delete destroyed a snapshot that was taken while it waited](bug-delete-takes-a-new-snapshot.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
+- [An export copied a volume that a guest was writing](bug-export-of-a-volume-in-use.md)
+- [A failed import deleted the next volume of its name](bug-import-deletes-another-volume.md)
+- [Under libvirt, a guest got errors on the host that its volume had last left](bug-libvirt-start-on-last-host.md)
+- [Of two changes at once, both succeeded and one had no effect](bug-lost-updates.md)
+- [A manager refused its new credential once the old authority was revoked](bug-new-credential-is-ignored.md)
+- [Revoking a name without the authority left its other credentials valid](bug-revoke-by-name-leaves-one.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)

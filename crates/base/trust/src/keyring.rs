@@ -119,7 +119,11 @@ impl Keyring {
         }
         let (own, old) = (Credential::load(path)?, self.trust());
         if own.certificate != old.own.certificate {
-            let judged = old.judge(&own.signer.cert).map_err(|why| Error::invalid(path, why))?;
+            // The old authority tells whether it is of this cluster, even if that one has been revoked since.
+            let as_at_first = Trust { own: old.own.clone(), revoked: BTreeSet::new() };
+            let judged = (as_at_first.judge(&own.signer.cert))
+                .and_then(|it| old.still_accepts(&it).map(|()| it))
+                .map_err(|why| Error::invalid(path, why))?;
             if judged.identity != old.own.certificate.identity {
                 return Err(Error::invalid(path, format!("it is {}'s", judged.identity)));
             }
@@ -155,5 +159,36 @@ fn read_revoked(path: &Path) -> Result<BTreeSet<Serial>, Error> {
         Err(error) if error.kind() == NotFound => Ok(BTreeSet::new()),
         Err(error) if error.kind() == PermissionDenied && !path.exists() => Ok(BTreeSet::new()),
         Err(error) => Err(Error::at(path)(error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, Terms};
+
+    #[test]
+    fn a_new_credential_is_taken_up_even_after_the_old_authority_has_been_revoked() {
+        let [ours, theirs, state] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let file = state.path().join("manager-0.pem");
+        let issue = |by: &Authority| {
+            let credential = by.issue(&"manager-0".parse().unwrap(), &Terms::default()).unwrap();
+            credential.save(&file).unwrap();
+            credential
+        };
+        let first = Authority::create(ours.path()).unwrap();
+        let (spare, _) = (issue(&first), issue(&first));
+        let keyring = Keyring::open(&file, state.path()).unwrap();
+        let reload = || keyring.reload(&mut Vec::new());
+        let second = first.rotate().unwrap();
+        keyring.revoke(second.predecessors());
+
+        spare.save(&file).unwrap();
+        assert!(reload().is_err(), "its authority has been revoked");
+        issue(&Authority::create(theirs.path()).unwrap());
+        assert!(reload().is_err(), "it is another cluster's");
+        let new = issue(&second);
+        reload().unwrap();
+        assert!(keyring.certificate() == new.certificate);
     }
 }

@@ -186,7 +186,9 @@ impl Revoke {
     fn run(self, cluster: &ClusterFile) -> Result<()> {
         let client = Client::new(cluster);
         let Gathered { found: known, failures } = client.credentials()?;
-        let all = survey(issued(cluster)?, &known);
+        let issued = issued(cluster)?;
+        let knows_all = !issued.is_empty();
+        let all = survey(issued, &known);
         let mut serials = BTreeSet::new();
         for name in &self.named {
             if let Ok(serial) = name.parse::<Serial>() {
@@ -228,6 +230,11 @@ impl Revoke {
             eprintln!("Cut off: {strangers}, {STRANGERS}.");
         }
         eprintln!("Revoked {} for ever.", serials.len());
+        ensure!(
+            knows_all || self.named.iter().all(|name| name.parse::<Serial>().is_ok()),
+            "those are only the ones in use, and any other of that name still works. Repeat this on the \
+             machine that has the authority, which knows them all"
+        );
         Ok(())
     }
 }

@@ -86,6 +86,18 @@ fn the_api_refuses_and_logs_strangers_wrong_roles_and_dead_credentials() -> Resu
 }
 
 #[test]
+fn without_the_authority_a_name_is_not_said_to_be_revoked() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let (authority, away) = (cluster.dir().join("authority"), cluster.dir().join("away"));
+    fs::rename(&authority, &away)?;
+    let mut revoke = cluster.command("credential revoke hypervisor-gateway1");
+    soon("its credential to be seen", || Ok(refused(&mut revoke, "has the authority").ok()))?;
+    fs::rename(&away, &authority)?;
+    shell::run(&mut revoke)?;
+    cluster.finish()
+}
+
+#[test]
 fn a_server_ends_dead_credentials_connections_and_remembers_without_managers() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let server = shard_of(&cluster, "server1")?;

@@ -1,6 +1,6 @@
 # A failed import deleted the next volume of its name
 
-Promises B1, C1 and O3. A tester of the operator's tools found it.
+Promises B1, C1 and O3. A tester of the operator's tools and a tester of the clients each found it, the second as `failed-import-deletes-a-namesake`.
 
 **How it showed.** An import was held up, as by Ctrl-Z or a source that hangs. The operator deleted the half-made volume, and made another of that name, which a tenant wrote to.
 The import then went on and failed. To clean up, it took the new volume from its guest by force and deleted it. That happened in 3 runs of 3.

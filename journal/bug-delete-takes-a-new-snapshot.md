@@ -11,4 +11,4 @@ if one was taken since.
 
 **The cost.** Two more requests. A delete that is refused in this way leaves its volume detached. A program that uses the API is protected only if it sends `holdfast-seen`.
 
-**Tests.** `overtaken_commands::a_delete_spares…` on real processes, and `late_calls::a_delete_takes_no_snapshot…`, which catches the planted bug `delete-overlooks-snapshots`.
+**Tests.** `overtaken_commands::a_delete_spares…` on real processes, and `late_calls::a_delete_takes_no_snapshot…`, which catches the planted bug `delete-overlooks-snapshots`. The tester's script was then kept.

@@ -12,4 +12,4 @@ Promise S9. A tester of the operator's tools and a tester of the clients each fo
 
 **What is as before.** An export cannot keep a guest from connecting after the copy has begun, as [the guide](../docs/operating/hypervisors.md) has always said. A snapshot is the safe thing to export.
 
-**The test** is `overtaken_commands::an_export_waits…`, and it catches the planted bug `silence-counts-as-no-clients`.
+**The test** is `overtaken_commands::an_export_waits…`, and it catches the planted bug `silence-counts-as-no-clients`. Both testers' scripts were then kept, with either fault.

@@ -11,4 +11,4 @@ copy of a running guest start there, although that copy could neither read nor w
 
 **The cost.** While the managers hang, a guest's start waits up to 4 s for each disk. A host that has only its own credential cannot invite itself, so there the start is now refused until an administrator has invited it.
 
-**The test** is `migration::the_hook_is_not_misled…`, and it catches the planted bug `hook-trusts-any-socket`.
+**The test** is `migration::the_hook_is_not_misled…`, and it catches the planted bug `hook-trusts-any-socket`. The tester's script was then kept in all four of its ways.

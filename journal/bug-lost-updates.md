@@ -10,7 +10,7 @@ Promise C1. A tester of the operator's tools found it. It needs no fault.
 
 **The cost.** Of two such commands at once, one now fails and must be repeated.
 
-**Tests.** `overtaken_commands::of_two_changes_at_once…` on real processes, and `late_calls::a_resize_does_not_build…`, which catches the planted bug `resize-overlooks-the-size`.
+**Tests.** `overtaken_commands::of_two_changes_at_once…` on real processes, and `late_calls::a_resize_does_not_build…`, which catches the planted bug `resize-overlooks-the-size`. The tester's script then lost no update in 100 pairs of each kind.
 
 ## Two equal growths
 

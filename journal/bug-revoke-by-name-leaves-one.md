@@ -8,4 +8,4 @@ Promises T5 and C1. A tester of the operator's tools found it.
 
 **The fix.** It still revokes those, since that may be urgent. It then fails, and says where to repeat it. So a name can be revoked in full only on the machine that has the authority.
 
-**The test** is `credentials::without_the_authority…`, and it catches the planted bug `partial-revocation-succeeds`.
+**The test** is `credentials::without_the_authority…`, and it catches the planted bug `partial-revocation-succeeds`. The tester's script was then kept.

@@ -153,6 +153,8 @@ pub struct Orders {
     pub purges: Vec<(GroupId, Purge)>,
     /// For the groups that it leads. Repeated until `LayerTaskDone`.
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
+    /// For their merges. Repeated while the primary reports [`CopyReport::failed_readers`].
+    pub covers: Vec<(GroupId, Cover)>,
     /// For the catalogs of the groups that it leads. Repeated until `Saved`.
     pub entries: Vec<(GroupId, catalog::Entry)>,
     /// Lost blocks of those catalogs that may be overwritten, because all that they can have held
@@ -201,6 +203,15 @@ impl LayerTask {
     pub fn urgency(&self) -> (u64, LayerId, EndedPermits) {
         (self.shape, self.sealed_below, self.ended)
     }
+}
+
+/// Tells a merge which of its blocks nobody can read any more. That stays true once it is, since every
+/// new reader begins as one that there is already.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cover {
+    pub layer_task: LayerTask,
+    /// The higher layers that every reader of the merged ones reads too. `None` if there is no reader.
+    pub layers: Option<Layers>,
 }
 
 /// Which of a volume's permits no longer hold. Both numbers only rise.
@@ -304,6 +315,14 @@ pub struct DriveCounters {
     pub discarded_blocks: u64,
 }
 
+impl DriveReport {
+    /// As its copy of the group reports them.
+    pub fn failed_readers(&self, group: GroupId) -> &[DriveId] {
+        let at = self.copies.binary_search_by_key(&group, |copy| copy.group);
+        at.map_or(&[], |at| &self.copies[at].failed_readers)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
     pub group: GroupId,
@@ -323,6 +342,8 @@ pub struct CopyReport {
     pub awaits_repair: bool,
     /// It lacks some block, whether or not every drive has been asked for it.
     pub is_damaged: bool,
+    /// The drives that have data for a block which this copy lacks, and have failed to read it.
+    pub failed_readers: Vec<DriveId>,
     /// It has just been read in full, so the fields above tell of all its damage.
     pub is_verified: bool,
 }

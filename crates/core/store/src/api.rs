@@ -154,7 +154,14 @@ pub enum Event {
     /// One block for each index asked for, ascending. Data has been verified; a block that fails
     /// is `Content::Lost`, and `lost_in` has the layers of such blocks. Writing or restoring one
     /// repairs it. `top_layer` is the highest layer that any of the blocks came from.
-    Read { token: u64, blocks: Vec<Block>, lost_in: Layers, top_layer: Option<LayerId> },
+    /// `unreadable` are the lost blocks whose every read failed. Those may be intact.
+    Read {
+        token: u64,
+        blocks: Vec<Block>,
+        lost_in: Layers,
+        unreadable: BlockSet,
+        top_layer: Option<LayerId>,
+    },
     /// `more` says that the listing stopped early, after the last of `objects`.
     Listed { token: u64, objects: Vec<ObjectKey>, more: bool },
     /// The store does nothing more. Reads in flight are never answered.

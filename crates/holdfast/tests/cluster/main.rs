@@ -24,6 +24,7 @@ mod migration;
 mod old_etcd;
 mod overtaken_commands;
 mod power;
+mod read_errors;
 mod reshaping;
 mod rolling;
 mod security;

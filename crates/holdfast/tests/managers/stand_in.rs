@@ -228,6 +228,7 @@ impl StandIn {
             needs: Vec::new(),
             awaits_repair: false,
             is_damaged: false,
+            failed_readers: Vec::new(),
             is_verified: true,
             state: match route.record.primary == drive {
                 _ if self.proposal(&route.record).is_some() => CopyState::Peering,

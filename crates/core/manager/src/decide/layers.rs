@@ -145,6 +145,18 @@ fn spanning(reader: &Layers, occupied: &[LayerId]) -> Layers {
     reader.iter().filter(|layer| span.contains(layer)).collect()
 }
 
+/// The layers above `merged` that all their readers read too, unless there is no reader.
+pub fn covering(volume: &VolumeRecord, merged: &Layers) -> Option<Layers> {
+    let live = live(volume);
+    let readers = volume.history.snapshots.iter().map(|it| &it.layers).chain([&live]);
+    let readers: Vec<_> = readers.filter(|it| merged.iter().any(|at| it.contains(at))).collect();
+    let covers = |&layer: &LayerId| {
+        Some(layer) > merged.highest() && readers.iter().all(|it| it.contains(layer))
+    };
+    let layers = volume.history.occupied.iter().chain([volume.spec.layer]);
+    (!readers.is_empty()).then(|| layers.filter(covers).collect())
+}
+
 pub fn is_merging(volume: &VolumeRecord) -> bool {
     volume.history.merging.is_some() || next_merge(volume, volume.spec.layer).is_some()
 }

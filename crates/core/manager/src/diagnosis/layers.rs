@@ -20,6 +20,7 @@ enum Cause {
     NotServing,
     Witness,
     DamagedBlock,
+    FailedRead,
     Room,
 }
 
@@ -74,6 +75,12 @@ pub fn examine(view: View, status: &mut Status) {
                 format!("at a damaged block in {groups}, which a drive that is away may have"),
                 "It goes on once that drive has returned, or has been removed.",
             ),
+            Cause::FailedRead => (
+                format!("at a block in {groups} that a drive has, but fails to read"),
+                "It goes on once the block can be read, or that drive has been drained or replaced. \
+                 Freeing space also goes on once the block has been rewritten or trimmed, and no \
+                 snapshot has the old one.",
+            ),
             Cause::Room => (
                 "on a nearly full drive".to_owned(),
                 "It stops rather than take the room that guests need. Add drives, or delete volumes.",
@@ -97,6 +104,7 @@ fn of_flattening(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
         .or_else(|| of_gateway(view, volume))
         .or_else(|| blame(view, &[&own[..], &read].concat(), Cause::NotServing, is_not_serving))
         .or_else(|| blame(view, &read, Cause::DamagedBlock, awaits_a_drive))
+        .or_else(|| blame(view, &read, Cause::FailedRead, awaits_a_read))
 }
 
 fn of_merging(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
@@ -119,6 +127,7 @@ fn of_merging(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     blame(view, groups, Cause::NotServing, is_not_serving)
         .or_else(|| blame(view, groups, Cause::Witness, |_, it| !it.witnesses.is_empty()))
         .or_else(|| blame(view, groups, Cause::DamagedBlock, awaits_a_drive))
+        .or_else(|| blame(view, groups, Cause::FailedRead, awaits_a_read))
         .or_else(|| blame(view, groups, Cause::Room, is_full))
 }
 
@@ -147,4 +156,9 @@ fn awaits_a_drive(view: View, group: &GroupRecord) -> bool {
     losses.iter().any(|loss| loss.group == group.id)
         && (group.may_have_old_copies()
             || view.copy_report(group, group.primary).is_some_and(|it| !it.needs.is_empty()))
+}
+
+/// Nor while a drive that has it fails to read it.
+fn awaits_a_read(view: View, group: &GroupRecord) -> bool {
+    view.bay(group.primary).is_some_and(|bay| !bay.failed_readers(group.id).is_empty())
 }

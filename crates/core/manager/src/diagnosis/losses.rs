@@ -16,12 +16,17 @@ pub fn examine(view: View, status: &mut Status) {
     let bays = || view.reports().flat_map(|(_, report)| &report.drives);
     let mut let_go = BTreeMap::<_, Vec<_>>::new();
     let mut left_alone = BTreeSet::new();
+    let mut failed_readers = BTreeMap::<_, BTreeSet<DriveId>>::new();
     let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<DriveId>)>::new();
     for (bay, loss) in bays().flat_map(|bay| bay.losses.iter().map(move |loss| (bay, loss))) {
         if let Some(volume) = view.map.volumes.get(&loss.volume) {
             let (offsets, unasked) = by_volume.entry(&volume.spec.name).or_default();
             offsets.insert(loss.block.saturating_mul(BLOCK_BYTES as u64));
             unasked.extend(erasure::unasked(view, bay, loss.group));
+            failed_readers
+                .entry(&volume.spec.name)
+                .or_default()
+                .extend(bay.failed_readers(loss.group));
             let kept = let_go.entry(loss.group).or_insert_with(|| {
                 let group = view.map.groups.get(&loss.group).into_iter();
                 group.flat_map(|it| erasure::unreleased(view, it)).collect()
@@ -35,7 +40,17 @@ pub fn examine(view: View, status: &mut Status) {
         let offsets: Vec<_> = offsets.into_iter().collect();
         let at = some("offset", &offsets);
         let missed: Vec<_> = unasked.iter().copied().filter(|&drive| !view.is_up(drive)).collect();
-        if unasked.is_empty() {
+        if unasked.is_empty() && !failed_readers[volume].is_empty() {
+            status.critical(
+                format!("Volume {volume} cannot read the 4K at {at}, but a drive whose reads fail may have it."),
+                format!(
+                    "Leave that data alone, and check the kernel log for {}. The reads are tried again \
+                     by themselves. Only if they will never succeed, restore that data from a backup, \
+                     or drain or replace those drives, which gives it up.",
+                    name(view, failed_readers[volume].iter().copied())
+                ),
+            );
+        } else if unasked.is_empty() {
             status.critical(
                 format!("Volume {volume} has no good copy of the 4K at {at}."),
                 advice_to_rewrite(view, volume),

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::ShardId;
 use holdfast_wire::catalog::Subject;
-use holdfast_wire::control::Loss;
+use holdfast_wire::control::DriveReport;
 
 use super::Manager;
 use crate::etcd::Revision;
@@ -29,10 +29,12 @@ struct CatalogLoss {
 
 impl Manager {
     /// Only a primary is heeded. If another copy has lost a block, it can still ask the primary.
-    pub(super) fn check_catalogs(&mut self, shard: ShardId, drive: DriveId, losses: &[Loss]) {
+    pub(super) fn check_catalogs(&mut self, shard: ShardId, drive: DriveId, bay: &DriveReport) {
         let leads = |id: &GroupId| self.map.groups.get(id).is_some_and(|it| it.primary == drive);
         let mut lost = BTreeMap::<GroupId, BTreeSet<u64>>::new();
-        for loss in losses.iter().filter(|it| it.volume == VolumeId::CATALOG && leads(&it.group)) {
+        for loss in
+            bay.losses.iter().filter(|it| it.volume == VolumeId::CATALOG && leads(&it.group))
+        {
             lost.entry(loss.group).or_default().insert(loss.block);
         }
         self.catalog_losses.0.retain(|id, it| {
@@ -48,10 +50,12 @@ impl Manager {
             });
             loss.unsaved.retain(|subject, key| map.has(*key) || map.intents.contains_key(subject));
             self.saves.to_refresh.extend(loss.unsaved.values());
-            // etcd lacks the record of an unclaimed volume, which a copy that is away may have.
+            // etcd lacks the record of an unclaimed volume, which a copy that is away may have,
+            // or one whose reads fail.
+            let is_unreadable = !bay.failed_readers(group).is_empty();
             let is_any_away =
                 map.groups[&group].members.iter().any(|it| it.counted_since.is_none());
-            let is_irreplaceable = is_any_away && !map.unclaimed.is_empty();
+            let is_irreplaceable = (is_any_away || is_unreadable) && !map.unclaimed.is_empty();
             if loss.unsaved.is_empty() && !is_irreplaceable {
                 let replaced = loss.blocks.intersection(&blocks).map(|&block| (group, block));
                 self.orders.entry(shard).or_default().replaced_blocks.extend(replaced);

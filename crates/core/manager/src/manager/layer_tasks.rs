@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::Grant;
-use holdfast_wire::control::LayerTask;
+use holdfast_map::{Grant, ShardId};
+use holdfast_wire::control::{Cover, DriveReport, LayerMerge, LayerTask};
 
 use super::{Job, Manager};
 use crate::decide::layers;
@@ -31,6 +31,20 @@ impl Manager {
         };
         let layer_tasks = owed(true).take(1).chain(owed(false).take(SEALS_AT_ONCE));
         layer_tasks.map(|(layer_task, group)| (group, layer_task))
+    }
+
+    /// A merge that waits for a block which cannot be read may go on once that has been rewritten.
+    pub(super) fn offer_covers(&mut self, shard: ShardId, bay: &DriveReport) {
+        for copy in bay.copies.iter().filter(|it| !it.failed_readers.is_empty()) {
+            let first = self.layer_tasks_for(copy.group).next();
+            if let Some((group, layer_task)) = first
+                && let Some(LayerMerge::Merge(merged)) = &layer_task.merge
+                && let Some(volume) = self.map.volumes.get(&layer_task.volume)
+            {
+                let cover = Cover { layers: layers::covering(volume, merged), layer_task };
+                self.orders.entry(shard).or_default().covers.insert(group, cover);
+            }
+        }
     }
 
     pub(super) fn push_layer_task(&mut self, group: GroupId, layer_task: LayerTask) {

@@ -307,6 +307,26 @@ fn a_lost_catalog_block_is_kept_while_an_absent_copy_may_have_an_unclaimed_volum
     assert_eq!(world.servers[server].bays[0].losses.len(), 1);
 }
 
+#[test]
+fn a_catalog_block_that_a_drive_fails_to_read_is_kept_while_a_volume_is_unclaimed() {
+    let mut world = World::healthy(3, 3, 1);
+    let volume = world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    let claimed =
+        Fence { holder: Holder::Gateway(Claim { generation: 1, start: 1 }), ..Fence::default() };
+    world.catalogs.fences.entry(volume.groups[0]).or_default().insert(volume.id, claimed);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run(30);
+    let GroupRecord { id: group, primary, .. } = world.groups()[0];
+    let server = primary.0 as usize / 256;
+    world.servers[server].bays[0].losses.push(Loss { group, volume: VolumeId::CATALOG, block: 0 });
+    for (failed_readers, left) in [(vec![primary], 1), (vec![], 0)] {
+        world.servers[server].bays[0].failed_readers = failed_readers;
+        world.run(5);
+        assert_eq!(world.servers[server].bays[0].losses.len(), left);
+    }
+}
+
 /// Either an old record of it is found, or none, with most drives absent.
 fn leave_out_a_volume(has_old_record: bool) {
     let mut world = World::healthy(3, 3, 1);

@@ -42,6 +42,7 @@ pub struct Bay {
     pub disagreements: Vec<(VolumeId, u64)>,
     pub estranged: Vec<GroupId>,
     pub awaits_repair: bool,
+    pub failed_readers: Vec<DriveId>,
     /// Groups whose copies it keeps if they no longer list it, until a manager releases them.
     pub kept: BTreeSet<GroupId>,
     /// In which config it was last told to read all of a copy.
@@ -117,6 +118,7 @@ impl Bay {
             disagreements: Vec::new(),
             estranged: Vec::new(),
             awaits_repair: false,
+            failed_readers: Vec::new(),
             kept: BTreeSet::new(),
             verifications: BTreeMap::new(),
             full: false,
@@ -329,6 +331,7 @@ impl Server {
                 needs: Vec::new(),
                 awaits_repair: false,
                 is_damaged: false,
+                failed_readers: Vec::new(),
                 is_verified: false,
             };
             Vec::from_iter(bay.kept.iter().filter(|&&id| !is_listed(id)).map(report))
@@ -354,6 +357,7 @@ impl Server {
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
                     is_damaged: bay.losses.iter().any(|it| it.group == route.record.id),
+                    failed_readers: bay.failed_readers.clone(),
                     is_verified: !script.slow_verification
                         && bay.verifications.get(&route.record.id) == Some(&route.record.config),
                     state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {

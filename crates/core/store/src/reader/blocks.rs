@@ -3,12 +3,12 @@
 //! Invariant: a read takes what it needs of the overlays, and the tree's root, at the call. Later
 //! changes cannot reach it.
 
-use holdfast_block::{Block, Content, LayerId, Layers, Version};
+use holdfast_block::{Block, BlockSet, Content, LayerId, Layers, Version};
 use smallvec::SmallVec;
 
 use super::Era;
 use crate::disk::slot::Slot;
-use crate::io::{Fetched, Finished, Want};
+use crate::io::{Fetched, Finished, Unavailable, Want};
 use crate::store::State;
 use crate::tree::{Arrival, Awaited, Lookup, Waiter};
 use crate::{Event, Read};
@@ -25,6 +25,7 @@ pub struct Locating {
 pub struct Loading {
     token: u64,
     era: Era,
+    asked: BlockSet,
     blocks: Vec<Block>,
     /// The layer that each block comes from.
     layers: SmallVec<[LayerId; 4]>,
@@ -67,13 +68,13 @@ fn locate(state: &mut State, mut job: Locating) {
 
 fn load(
     state: &mut State,
-    Read { token, object, with_data, blocks, .. }: Read,
+    Read { token, object, with_data, blocks: asked, .. }: Read,
     era: Era,
     slots: impl Iterator<Item = (u16, Option<(LayerId, Slot)>)>,
 ) {
     let mut wants = SmallVec::<[Want; 1]>::new();
-    let blocks = Vec::with_capacity(blocks.len());
-    let mut job = Loading { token, era, blocks, layers: SmallVec::new() };
+    let blocks = Vec::with_capacity(asked.len());
+    let mut job = Loading { token, era, asked, blocks, layers: SmallVec::new() };
     for (index, found) in slots {
         let (layer, slot) = found.unwrap_or((object.layer, Slot::ABSENT));
         let mut block = slot.outline();
@@ -95,13 +96,17 @@ fn load(
 
 fn answer(
     state: &mut State,
-    Loading { token, era, mut blocks, layers }: Loading,
+    Loading { token, era, asked, mut blocks, layers }: Loading,
     fetched: Fetched,
 ) {
-    let contents = blocks.iter_mut().map(|block| &mut block.content);
+    let contents = asked.iter().zip(blocks.iter_mut().map(|block| &mut block.content));
     let awaiting =
-        contents.filter(|it| matches!(it, Content::Data { bytes, .. } if bytes.is_empty()));
-    for (content, outcome) in awaiting.zip(fetched) {
+        contents.filter(|(_, it)| matches!(it, Content::Data { bytes, .. } if bytes.is_empty()));
+    let mut unreadable = BlockSet::EMPTY;
+    for ((index, content), outcome) in awaiting.zip(fetched) {
+        if outcome == Err(Unavailable::Unreadable) {
+            unreadable.insert(index);
+        }
         match (&mut *content, outcome) {
             (Content::Data { bytes, .. }, Ok(data)) => *bytes = data,
             _ => *content = Content::Lost,
@@ -111,5 +116,5 @@ fn answer(
     let lost_in = found().filter(|(it, _)| **it == Content::Lost).map(|(_, layer)| layer).collect();
     let top_layer = found().filter(|(it, _)| **it != Content::Absent).map(|(_, layer)| layer).max();
     state.reader.eras.leave(era);
-    state.events.push_back(Event::Read { token, blocks, lost_in, top_layer });
+    state.events.push_back(Event::Read { token, blocks, lost_in, unreadable, top_layer });
 }

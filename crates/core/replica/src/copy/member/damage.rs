@@ -2,7 +2,8 @@
 //!
 //! Invariant: the store is the judge of each block, but no damage that has been noticed is forgotten.
 //! A span of objects that covers all of it is saved, and is searched again after a restart. So the
-//! copy can always say which drives it may still need, and those are not erased.
+//! copy can always say which drives it may still need, and those are not erased. A read that
+//! failed shows nothing about its block, so such blocks are kept apart, to be tried again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +27,10 @@ pub struct Damage {
     suspects: BTreeMap<ObjectKey, BlockSet>,
     /// No drive that answered had these when last asked.
     lost: BTreeMap<ObjectKey, BlockSet>,
+    /// Those of them that some drive failed to read then, by that drive.
+    unreadable: BTreeMap<DriveId, BTreeMap<ObjectKey, BlockSet>>,
+    /// The drives that failed to read a block for which there was no room in the list.
+    unreadable_in_overflow: BTreeSet<DriveId>,
     pub disagreements: Disagreements,
     /// It may hold more of those, for which there was no room in the list.
     overflow: Option<Span>,
@@ -133,8 +138,36 @@ impl Damage {
     /// One of those answers now.
     pub fn ask_again(&mut self) {
         self.try_again();
-        self.forgotten = Span::around([self.forgotten, self.overflow.take()]);
+        self.search_overflow();
         (self.unasked, self.is_asking_again) = (BTreeSet::new(), self.has_suspects());
+    }
+
+    fn search_overflow(&mut self) {
+        self.forgotten = Span::around([self.forgotten, self.overflow.take()]);
+        self.unreadable_in_overflow.clear();
+    }
+
+    /// The lost blocks that some drive has failed to read. Nothing may make their loss final.
+    pub fn unreadable(&self, object: ObjectKey) -> BlockSet {
+        if !self.unreadable_in_overflow.is_empty() {
+            return BlockSet::ALL;
+        }
+        let by_drive = self.unreadable.values().filter_map(|it| it.get(&object));
+        by_drive.fold(BlockSet::EMPTY, |all, &blocks| all.union(blocks))
+    }
+
+    pub fn failed_readers(&self) -> BTreeSet<DriveId> {
+        self.unreadable.keys().chain(&self.unreadable_in_overflow).copied().collect()
+    }
+
+    /// Nothing announces that read errors have passed.
+    pub fn read_again(&mut self) {
+        for (&object, &blocks) in self.unreadable.values().flatten() {
+            add(&mut self.suspects, object, blocks);
+        }
+        if !self.unreadable_in_overflow.is_empty() {
+            self.search_overflow();
+        }
     }
 
     fn has_lost_blocks(&self) -> bool {
@@ -206,15 +239,22 @@ impl Damage {
         tried: BlockSet,
         lost: BlockSet,
         unasked: &[DriveId],
+        failed_reads: &[(DriveId, BlockSet)],
     ) {
         if !self.has_lost_blocks() {
             self.unasked.clear();
         }
         remove(&mut self.suspects, object, tried);
-        remove(&mut self.lost, object, tried);
+        self.overwritten(object, tried);
+        let failed = failed_reads.iter().map(|&(drive, blocks)| (drive, blocks.intersection(lost)));
+        let failed = failed.filter(|(_, blocks)| !blocks.is_empty());
         if self.lost.len() < MAX_OBJECTS {
             add(&mut self.lost, object, lost);
+            for (drive, blocks) in failed {
+                add(self.unreadable.entry(drive).or_default(), object, blocks);
+            }
         } else if !lost.is_empty() {
+            self.unreadable_in_overflow.extend(failed.map(|(drive, _)| drive));
             self.overflow = Span::around([self.overflow, Some(Span::of(object))]);
         }
         self.unasked.extend(unasked.iter().filter(|_| !lost.is_empty()));
@@ -223,10 +263,18 @@ impl Damage {
 
     pub fn overwritten(&mut self, object: ObjectKey, blocks: BlockSet) {
         remove(&mut self.lost, object, blocks);
+        self.unreadable.retain(|_, objects| {
+            remove(objects, object, blocks);
+            !objects.is_empty()
+        });
     }
 
     pub fn retain_volumes(&mut self, keep: impl Fn(VolumeId) -> bool) {
         self.lost.retain(|object, _| keep(object.volume));
+        self.unreadable.retain(|_, objects| {
+            objects.retain(|object, _| keep(object.volume));
+            !objects.is_empty()
+        });
     }
 
     pub fn lost(&self) -> impl Iterator<Item = (ObjectKey, u16)> {

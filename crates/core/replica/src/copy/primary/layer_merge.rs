@@ -2,14 +2,17 @@
 //!
 //! Invariant: no step changes what any reader sees, even if it survives a cut on some copies only.
 //! So layers move down one at a time, lowest first, and an object is removed only once its blocks
-//! are durable in the layer beneath on every counted copy.
+//! are durable in the layer beneath on every counted copy. A block that some drive has failed to read
+//! may be intact, so it does not move as a marker while anybody can still read it.
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
-use holdfast_wire::control::{LayerMerge, LayerTask};
+use holdfast_block::{
+    Block, BlockSet, Content, Extent, LayerId, OBJECT_BLOCKS, ObjectKey, Version, VolumeId,
+};
+use holdfast_wire::control::{Cover, LayerMerge, LayerTask};
 use holdfast_wire::peer::Operation;
-use holdfast_wire::stream::MAX_WRITE_BLOCKS;
+use holdfast_wire::stream::{MAX_WRITE_BLOCKS, Read};
 
 use super::fences::Fences;
 use super::sequencer::{Origin, Sequencer};
@@ -30,6 +33,8 @@ pub struct LayerMerger {
     slot: Option<Slot>,
     /// The object's blocks that take no more room once they have been moved. Known only if room is short.
     replacing: Option<BlockSet>,
+    /// The object's blocks that are known to be hidden from every reader.
+    hidden: BlockSet,
 }
 
 /// One walk over the volume's objects.
@@ -56,6 +61,13 @@ enum Step {
     Repairing,
     /// For a standby that may have a lost block, and does not answer.
     AwaitingDrive,
+    /// Until one of these blocks has been read at last, or is hidden.
+    AwaitingReads(BlockSet),
+    /// What the layers that cover the merged ones have in the place of those blocks.
+    LookingAbove {
+        id: u64,
+        unreadable: BlockSet,
+    },
     Copying(VecDeque<(u16, Content)>),
     /// What the layer beneath has in the place of those blocks.
     LookingBeneath {
@@ -84,7 +96,15 @@ impl LayerMerger {
             .clone()
             .filter(|merge| merge.layers().highest() < Some(layer_task.sealed_below))?;
         let (pass, step) = (Pass::default(), Step::Beginning);
-        Some(Self { layer_task, merge, pass, step, slot: None, replacing: None })
+        Some(Self {
+            layer_task,
+            merge,
+            pass,
+            step,
+            slot: None,
+            replacing: None,
+            hidden: BlockSet::EMPTY,
+        })
     }
 
     /// Says whether it is finished.
@@ -126,6 +146,14 @@ impl LayerMerger {
                     self.read(cx, true)
                 }
                 Step::AwaitingDrive if damage.needs(&cx.route.record).is_empty() => Step::Next,
+                Step::AwaitingReads(blocks)
+                    if *blocks
+                        != blocks
+                            .intersection(damage.unreadable(self.pass.objects[0]))
+                            .without(self.hidden) =>
+                {
+                    Step::Next
+                }
                 Step::Copying(blocks) if blocks.is_empty() => {
                     Step::Pruning { after: sequencer.last }
                 }
@@ -157,7 +185,7 @@ impl LayerMerger {
                     let is_a_copy = matches!(self.merge, LayerMerge::DropCopies(_));
                     cx.count(if is_a_copy { Rare::CopyDropped } else { Rare::ObjectPruned });
                     sequencer.append(cx, Operation::Prune { object }, Origin::Group);
-                    self.slot = None;
+                    (self.slot, self.hidden) = (None, BlockSet::EMPTY);
                     let is_batched = !sequencer.last.is_multiple_of(PRUNES_AT_ONCE);
                     if is_batched {
                         Step::Next
@@ -204,8 +232,30 @@ impl LayerMerger {
         Step::Reading { id, was_repaired }
     }
 
+    pub fn handle_cover(&mut self, cx: &mut Context, Cover { layer_task, layers }: &Cover) {
+        let Step::AwaitingReads(unreadable) = self.step else { return };
+        if *layer_task != self.layer_task {
+            return;
+        }
+        let Some(below) = layers.clone() else { return self.hidden = BlockSet::ALL };
+        if let Some(layer) = below.highest() {
+            let (id, group) = (cx.shared.nonce(), cx.group());
+            let object = ObjectKey { layer, ..self.pass.objects[0] };
+            let extent = Extent { object, first: 0, count: OBJECT_BLOCKS };
+            let read = Read { id, extent, below, with_data: false };
+            cx.local.read_through(group, &read, BlockSet::ALL, Purpose::LayerMerger { id });
+            self.step = Step::LookingAbove { id, unreadable };
+        }
+    }
+
     pub fn awaits(&self, answer: u64) -> bool {
-        matches!(self.step, Step::Listing { id } | Step::Reading { id, .. } | Step::LookingBeneath { id, .. } if id == answer)
+        matches!(
+            self.step,
+            Step::Listing { id }
+                | Step::Reading { id, .. }
+                | Step::LookingAbove { id, .. }
+                | Step::LookingBeneath { id, .. } if id == answer
+        )
     }
 
     pub fn handle_found(&mut self, cx: &Context, found: Found, damage: &mut Damage) {
@@ -224,7 +274,16 @@ impl LayerMerger {
                 self.replacing = Some(blocks.iter().filter(replaces).map(|it| it.0).collect());
                 self.step = Step::Copying(std::mem::take(blocks));
             }
-            (&mut Step::Reading { was_repaired, .. }, Found::Blocks { mut blocks, .. }) => {
+            (&mut Step::LookingAbove { unreadable, .. }, Found::Blocks { blocks: above, .. }) => {
+                // Those writes come before the merge's own, so no cut keeps these without them.
+                let hides = |it: &Block| matches!(it.content, Content::Data { .. } | Content::Zero);
+                self.hidden = (0..).zip(&above).filter(|it| hides(it.1)).map(|it| it.0).collect();
+                self.step = Step::AwaitingReads(unreadable);
+            }
+            (
+                &mut Step::Reading { was_repaired, .. },
+                Found::Blocks { mut blocks, unreadable, .. },
+            ) => {
                 self.replacing = None;
                 leave_out_accepted_loss(cx, self.layer_task.volume, &mut blocks);
                 let lost = lost_among(BlockSet::ALL, &blocks);
@@ -234,6 +293,12 @@ impl LayerMerger {
                 if !lost.is_empty() && !is_hopeless {
                     self.step = Step::Repairing;
                     return damage.insist(object, lost);
+                }
+                let unreadable = unreadable.union(damage.unreadable(object));
+                let unreadable = lost.intersection(unreadable).without(self.hidden);
+                if !unreadable.is_empty() {
+                    (self.step, self.slot) = (Step::AwaitingReads(unreadable), None);
+                    return;
                 }
                 // Once the marker has moved, it has a version that no drive could prove a block by.
                 if !lost.is_empty() && !damage.needs(&cx.route.record).is_empty() {

@@ -33,11 +33,14 @@ pub struct GuestRead {
     for_write: Option<(u64, Padding)>,
     /// The blocks that a repair has already been tried on.
     tried: BlockSet,
+    /// When it last came from the store, it had a lost block that some drive had failed to read.
+    met_a_failed_read: bool,
 }
 
 impl GuestRead {
     pub fn new(lane: LaneId, stream: StreamId, right: Right, read: Read) -> Self {
-        Self { lane, stream, right, read, for_write: None, tried: BlockSet::EMPTY }
+        let (tried, met_a_failed_read) = (BlockSet::EMPTY, false);
+        Self { lane, stream, right, read, for_write: None, tried, met_a_failed_read }
     }
 
     /// `None` unless the write is padded.
@@ -216,7 +219,7 @@ impl Reads {
         judges: &mut Judges,
         id: u64,
         blocks: Vec<Block>,
-        lost_in: &Layers,
+        (lost_in, unreadable): (&Layers, BlockSet),
         damage: &mut Damage,
     ) {
         let Some((mut read, _)) = self.in_store.remove(&id) else { return };
@@ -225,6 +228,9 @@ impl Reads {
         if !lost.is_empty() {
             let top = read.read.extent.object;
             let objects: Vec<_> = lost_in.iter().map(|layer| ObjectKey { layer, ..top }).collect();
+            let unreadable =
+                objects.iter().fold(unreadable, |all, &it| all.union(damage.unreadable(it)));
+            read.met_a_failed_read = !lost.intersection(unreadable).is_empty();
             let hopeful =
                 objects.iter().fold(lost, |rest, &it| rest.without(damage.beyond_repair(it)));
             if !hopeful.union(lost.without(read.tried)).is_empty() {
@@ -284,6 +290,7 @@ impl Reads {
                 // As for a merge: a copy of the marker has a version that no drive could prove a block by.
                 let record = &cx.route.record;
                 let is_final = damage.needs(record).is_empty()
+                    && !read.met_a_failed_read
                     && !record.may_have_old_copies()
                     && !judges.sequencer.is_read_only();
                 let asked = (cx.group(), read.read.extent, &read.read.below);

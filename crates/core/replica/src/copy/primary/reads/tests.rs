@@ -56,13 +56,13 @@ impl Rig {
         let id = *self.reads.in_store.keys().next().expect("the read is in the store");
         let lost_in = Layers::default().with(TOP.layer);
         self.with(|reads, cx, judges, damage| {
-            reads.handle_blocks(cx, judges, id, vec![block], &lost_in, damage)
+            reads.handle_blocks(cx, judges, id, vec![block], (&lost_in, BlockSet::EMPTY), damage)
         });
     }
 
     fn repair_fetches(&mut self, block: Block) {
         self.reads.handle_fetched(TOP, &[(0, block)]);
-        self.damage.conclude(TOP, BlockSet::ALL, BlockSet::EMPTY, &[]);
+        self.damage.conclude(TOP, BlockSet::ALL, BlockSet::EMPTY, &[], &[]);
         self.with(|reads, cx, judges, damage| reads.advance(cx, judges, damage));
     }
 

@@ -188,7 +188,10 @@ pub enum Failure {
          Format or replace it"
     )]
     LostNode { blocks: [u64; 2] },
-    #[error("every copy of {what} is damaged, so the drive is offline. Format or replace it")]
+    #[error(
+        "every copy of {what} is damaged, so the drive is offline. If the kernel log shows read \
+         errors, restart its server once they have ended. Otherwise format or replace it"
+    )]
     Metadata { what: String },
 }
 

@@ -147,10 +147,7 @@ fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
     let is_drained =
         |drive| view.map.notices.drained_while_away.contains(&drive) && !view.is_up(drive);
     // One that has failed to open may only be late.
-    let is_gone = |drive| {
-        view.condition(drive) == DriveCondition::Replaced || view.map.duty(drive) == Duty::Removed
-    };
-    missing.iter().all(|&drive| is_gone(drive) || is_drained(drive))
+    missing.iter().all(|&drive| erasure::is_given_up(view, drive) || is_drained(drive))
 }
 
 /// A change of the record pauses the group, so this is first said when a merge is waiting for it.

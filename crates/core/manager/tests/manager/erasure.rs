@@ -3,7 +3,7 @@
 use holdfast_block::{DriveId, Epoch, GroupId, Version};
 use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request, Response};
 use holdfast_map::{Endpoint, Overruled, Proposal};
-use holdfast_wire::control::{CopyState, Loss, ToManager};
+use holdfast_wire::control::{CopyState, DriveState, Loss, ToManager};
 
 use crate::server::Bay;
 use crate::snapshots::{delete, run, take};
@@ -92,6 +92,32 @@ fn an_old_copy_is_given_up_once_its_drive_is_replaced() {
     (world.servers[0].up, world.servers[0].bays[0]) = (true, Bay::blank(DriveId(99)));
     world.run_until_healthy(10);
     assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn an_old_copy_is_not_given_up_because_another_drive_has_its_name() {
+    let (mut world, drive) = missing_a_block();
+    let load = world.load(drive);
+    let state = DriveState::Unopened("it does not exist".into());
+    let late = Bay { state, is_open: false, ..Bay::blank(DriveId(98)) };
+    (world.servers[0].up, world.servers[0].bays) = (true, vec![Bay::blank(DriveId(99)), late]);
+    world.run(20);
+    assert_eq!(world.load(drive), load, "it may yet appear in the other slot");
+    world.servers[0].bays[1] = Bay::blank(DriveId(98));
+    world.run_until_healthy(30);
+    assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn an_old_copy_is_not_given_up_because_its_drive_fails_in_its_recovery() {
+    let (mut world, drive) = missing_a_block();
+    let load = world.load(drive);
+    world.servers[0].up = true;
+    let bay = &mut world.servers[0].bays[0];
+    (bay.state, bay.is_open) = (DriveState::Failed("its reads fail".into()), false);
+    world.run(20);
+    assert_eq!(world.load(drive), load, "a restart may cure it");
+    assert!(world.status(0).problems.iter().all(|problem| !problem.remedy.contains("backup")));
 }
 
 /// The third copy of the first group is dropped, and then says that it has writes which the group lacks.

@@ -183,6 +183,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
 - [A founding that failed made every rebuild doubtful](bug-founding-leaves-a-hole.md)
 - [A drive that appeared after its server had started was never opened](bug-late-drive-is-never-opened.md)
+- [A drive was given up although nobody had replaced it](bug-late-drive-passes-for-replaced.md)
 - [A full drive kept nothing beneath its unsaved writes](bug-full-drive-keeps-nothing.md)
 - [A drive without free rows kept nothing beneath its unsaved writes](bug-drive-without-free-rows.md)
 - [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)

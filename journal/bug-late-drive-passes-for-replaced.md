@@ -1,0 +1,22 @@
+# A drive was given up although nobody had replaced it
+
+Promises D3, D8 and C10. A tester of the core found it, in two ways. The same fix ends `passing-fault-in-recovery`.
+
+**How it showed.** A saved block had rotted on two copies, and the drive with the third was out of service after a power cut. A snapshot was deleted. Half a minute later the drive was back and intact, but the block gave errors for ever.
+Each way did that in 3 runs of 3.
+
+- The drive was late, and the kernel had given its device's name to its neighbour.
+- Its reads failed for a while, just as it recovered. A restart of its server cured it.
+
+**The cause.** A drive passed [the gate](bug-returning-copies-erased-despite-lost-block.md) at once if any other drive was in its slot, or if it had failed in its recovery. The group then had no old copy to wait for, so the merge made the loss final.
+Meanwhile `status` advised overwriting the block, and formatting the drive.
+
+**The fix.** Only an operator's act gives a drive up: its removal, or its replacement. It counts as replaced only once its server knows the drive in every slot, so that it cannot yet appear in another.
+The error for unreadable metadata now says to restart the server first, if there were read errors.
+
+**What we decided against.** A slot could show a replacement only if its drive is new to the map. But the neighbour's record moves to that slot as soon as it enrols, and nothing keeps where it was before.
+
+**The cost.** Rebuilds begin as soon as before. But while a group lacks a block, it keeps such a drive in its record, and its merge waits, until the drive returns or is removed. So does the merge of a group that has a witness and that drive for an old copy, until it has three copies again.
+A server with another dead or empty slot needs `holdfast remove` for that even after a real replacement.
+
+**Tests.** `erasure::an_old_copy_is_not_given_up_because…`, two of them, which catch the planted bugs `renamed-drive-passes-for-replaced` and `failed-recovery-gives-a-drive-up`. Both of the tester's scripts were then kept.

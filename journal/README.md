@@ -149,6 +149,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
+- [A destination that started during a handover was not held](bug-destination-greeted-during-a-handover.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
 - [A volume stayed behind its guest, if the source ended while its gateway was down](bug-volume-stays-behind-its-guest.md)

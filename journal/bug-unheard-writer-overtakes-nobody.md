@@ -16,7 +16,7 @@ The first must then get errors. It went on with the changed disk, in four ways.
 
 **The fix** has one rule for each.
 
-1. No destination is greeted until the owner has said that it has `Heard` of it. So the owner dates every later guest after it, and knows that a visitor has a guest.
+1. No destination is greeted until the owner has said that it has `Heard` of it. So the owner dates every later guest after it, and knows that a visitor has a guest. At first we [missed one that starts during a handover](bug-destination-greeted-during-a-handover.md).
 2. While one has, no group takes a new writer's write until it has saved that writer's date in the volume's fence. A gateway hears every group's before it answers a visitor, yields, or
    lets a destination go on after `attach --force`.
 

@@ -178,3 +178,28 @@ On `9cd4036a`, none of 5,930 seeds of all profiles failed. The reviews in this j
 | `attrition` 8300424 | The rebuilt map differs. | The check was wrong: its own operator removed a drained drive between the two listings. It now allows for that. We did not replay the seed on that build. |
 | `reshape` 4 | The managers do not answer. | A server was removed while it still had a vote. [The review of operations](review-operations.md) has the fix. |
 | `migrations` 8800494 | A destination is refused. | [A known issue](bug-stale-source-outranks-its-destination.md), which a fix brought in. |
+
+## Seeds from 410000000
+
+Fresh seeds of all profiles, on three builds:
+
+| Code | Seeds | Failed | Which |
+|---|--:|--:|---|
+| `bee96b77` | 8,013 from 410000000 | 1 | 410000230: [a rebuild was called needless too soon](bug-rebuild-is-called-needless-too-soon.md), which has since been fixed. |
+| `7f9f0a43` | 7,704 | 0 | |
+| `20fa78c7` | 10,118 from 430000000 | 1 | 430003824: a migrated guest got `EIO`. |
+
+**Seed 430003824 was the simulator's mistake, but tracing it found a real bug.** The owner reported its writer, and lost power before that was recorded. A guest at the destination flushed, and the restarted owner named an earlier
+writer. The report was then recorded, and passed for a new writer's. A real gateway would have [held that guest's handshake](bug-unheard-writer-overtakes-nobody.md) until the owner had heard of it, by when such a report is either
+recorded or out of date. The simulator held nobody. It now asks the lane, as the gateway's process does, and no excuse was added or widened. The hold changes every seed that migrates, so we also switched it on only just before
+that power cut. The guest then waited for 93 ms, and the seed passed. But the real gateway [did not hold a destination that started during a handover](bug-destination-greeted-during-a-handover.md), which has been fixed.
+
+With both changes, none of 3,000 seeds of `migrations` from 450000000 failed, and `migrations_under_faults` still catches its five planted bugs.
+
+**Seed 64 of `migrations_under_faults`**, in the suite, failed on `20fa78c7`. The simulator forgot across a second power cut that a guest had booted uninvited (`boots_uninvited`). `f265bbb2` mended that, so the excuse `uninvited`
+also covered the replaced guest's successors, and the flag was never cleared. A second developer checked it. A successor is as uninvited as the guest before it, but the excuse was wider than it had to be in two ways:
+
+- The flag is now cleared once a read or write of that guest has succeeded, so neither it nor a successor is excused afterwards.
+- The excuse asked only for a later generation than the guest had started with, which is also true of a host that has the volume. Now the host must be a visitor without an invitation when the error comes.
+
+Such a guest is now a QEMU that boots. The simulator had taken it for a destination, which would wait for an invitation. The excuse was used in 3 of those 3,000 seeds.

@@ -313,6 +313,36 @@ fn a_destination_does_not_start_until_it_is_invited_and_the_owner_has_heard_of_i
     cluster.finish()
 }
 
+/// The guest has moved to gateway2, which is about to take the volume, and its next destination is on gateway1.
+#[test]
+fn a_destination_does_not_start_while_its_host_hands_the_volume_over() -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.volume("disk", "--size 1M")?;
+    let mut source = open_at(&cluster, 2)?;
+    let offer = "volume qemu-args disk --gateway gateway1 --vhost-user";
+    let disk = cluster.run(offer)?;
+    let await_note = |cluster: &Cluster, note: &str| {
+        eventually("status to name the wait", || {
+            Ok(shell::attempt(&mut cluster.command("status"))?.stdout.contains(note).then_some(()))
+        })
+    };
+    cluster.freeze(&["gateway1"])?;
+    let writing = std::thread::spawn(move || source.write(0, vec![1; BLOCK]).map(|_| source));
+    await_note(&cluster, "to hand over to gateway gateway2")?;
+    cluster.freeze(&["gateway2"])?;
+    cluster.start(&["gateway1"])?;
+    await_note(&cluster, "gateway gateway2 to take over")?;
+    // The first offer was made to an owner, and so invited nobody.
+    let release = || {
+        cluster.start(&["gateway2"])?;
+        await_owner(&cluster, 2)?;
+        cluster.run(offer).map(drop)
+    };
+    ensure!(!starts_before(&disk, release)?, "its guest could arrive unknown to the next owner");
+    writing.join().expect("it does not panic")?;
+    cluster.finish()
+}
+
 /// The guest migrates and stays idle. While no manager runs another may boot on the host that it has left, and
 /// that host's gateway then dies. The volume is forced across, or else the gateway returns.
 #[test]

@@ -17,6 +17,7 @@ impl Guest {
     /// It will send again whatever is unanswered.
     pub(super) fn lose_connections(&mut self, disk: &mut Disk) {
         self.connections.drain(..).for_each(|(_, it)| disk.history.connection_lost(it));
+        self.unannounced.clear();
         let unanswered = std::mem::take(&mut self.unanswered).into_values();
         unanswered.rev().for_each(|sent| self.resends.push_front((sent.op, sent.request)));
     }
@@ -49,6 +50,7 @@ impl World<'_> {
             boots_uninvited: false,
             deposed: false,
             connections: Vec::new(),
+            unannounced: Vec::new(),
             unanswered: BTreeMap::new(),
             resends: VecDeque::new(),
             backlog: own.workload.regions().map(Request::Read).collect(),

@@ -176,10 +176,11 @@ impl Lane {
     /// could overtake it. So its handshake must wait, and then no guest can reach it.
     pub fn is_unannounced(&self, id: ClientId) -> bool {
         let Some(&client) = self.clients.get(&id) else { return false };
-        let Some(visit) = self.visits.get(&client.volume) else { return false };
-        let visits = &visit.grant.visits;
+        let Some(Grant { visits, .. }) = self.grant_of(client.volume) else { return false };
+        // If the volume is on its way from here, its next owner has heard nothing.
+        let is_leaving = visits.handover.is_some();
         client.state == ClientState::New(Reason::Arrival)
-            && visits.visitor(self.cx.config.id.gateway).is_some_and(|me| {
+            && self.visitor(client.volume).map_or(is_leaving, |me| {
                 !me.is_present || self.joined(client) == visits.date() || !visits.is_heard()
             })
     }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time, VolumeId};
-use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
+use holdfast_map::{Endpoint, Route, ShardId, Visitor, VolumeSpec};
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;
@@ -89,6 +89,11 @@ impl Lane {
 
     pub fn volume(&self, volume: VolumeId) -> Option<&VolumeSpec> {
         self.grant_of(volume).map(|grant| &grant.volume)
+    }
+
+    /// What the record says of this gateway, if it only visits the volume.
+    pub fn visitor(&self, volume: VolumeId) -> Option<&Visitor> {
+        self.visits.get(&volume)?.grant.visits.visitor(self.cx.config.id.gateway)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -769,6 +769,43 @@ fn a_destination_is_not_greeted_until_the_owner_has_heard_of_it() {
     assert_eq!(step(&owner), Some(Move::Heard));
 }
 
+/// A guest has only just migrated, and its next destination is started on the host that it has left. The volume
+/// is still there, but on its way to an owner that knows nothing of that destination.
+#[test]
+fn a_destination_that_starts_while_its_host_hands_the_volume_over_is_not_greeted() {
+    for is_called_off in [false, true] {
+        let mut rig = Rig::new();
+        rig.lane.disconnect(CLIENT);
+        ask_for_volume(&mut rig, Reason::Arrival);
+        rig.lane.connect(CLIENT, VOLUME, Origin::Local(NEWCOMER)).unwrap();
+        assert!(rig.lane.is_unannounced(CLIENT), "the next owner has not heard of it");
+        if is_called_off {
+            change_visits(&mut rig, |grant| grant.visits.handover = None);
+        } else {
+            hand_over(&mut rig, THERE);
+            assert_eq!((step(&rig), rig.lane.is_unannounced(CLIENT)), (Some(Move::Present), true));
+            change_visits(&mut rig, |grant| grant.visits.visitors[0].is_present = true);
+        }
+        assert!(!rig.lane.is_unannounced(CLIENT));
+    }
+}
+
+/// The source first writes after its destination has been greeted, and its host reboots while that report is on its
+/// way. If a flush were told of an earlier writer, the report would overtake the guest that has migrated.
+#[test]
+fn a_flush_is_told_of_a_writer_whose_report_has_yet_to_be_recorded() {
+    let mut rig = cut_off_source();
+    let date = rig.grant.as_ref().unwrap().visits.date();
+    boot_a_second_guest(&mut rig);
+    rig.groups[1].inbox.clear();
+    (rig.host, rig.groups[1].frozen, rig.managers_up) = (Default::default(), false, true);
+    rig.restart();
+    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None, last_writer: None };
+    relay_from(&mut rig, THERE, id, Body::Question(Question::Flush));
+    let flushed = Body::Answer(relay::Answer::Flushed { newest_writer: date });
+    assert_eq!(rig.relayed.pop().unwrap().body, flushed);
+}
+
 /// Its guest is still at another visitor, which has not written. It gets the volume because their source has
 /// ended, and loses it at that guest's first write.
 #[test]

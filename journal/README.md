@@ -156,6 +156,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A manager refused its new credential once the old authority was revoked](bug-new-credential-is-ignored.md)
 - [Revoking a name without the authority left its other credentials valid](bug-revoke-by-name-leaves-one.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
+- [A destination that started during a handover was not held](bug-destination-greeted-during-a-handover.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
 - [A volume stayed behind its guest, if the source ended while its gateway was down](bug-volume-stays-behind-its-guest.md)

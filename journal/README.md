@@ -156,6 +156,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A manager refused its new credential once the old authority was revoked](bug-new-credential-is-ignored.md)
 - [Revoking a name without the authority left its other credentials valid](bug-revoke-by-name-leaves-one.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
+- [A destination that started during a handover was not held](bug-destination-greeted-during-a-handover.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
 - [A volume stayed behind its guest, if the source ended while its gateway was down](bug-volume-stays-behind-its-guest.md)
@@ -183,6 +184,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
 - [A founding that failed made every rebuild doubtful](bug-founding-leaves-a-hole.md)
 - [A drive that appeared after its server had started was never opened](bug-late-drive-is-never-opened.md)
+- [A drive was given up although nobody had replaced it](bug-late-drive-passes-for-replaced.md)
 - [A full drive kept nothing beneath its unsaved writes](bug-full-drive-keeps-nothing.md)
 - [A drive without free rows kept nothing beneath its unsaved writes](bug-drive-without-free-rows.md)
 - [Status did not say that a hypervisor's shared memory was full](bug-full-shared-memory-is-not-reported.md)

@@ -305,6 +305,8 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
 - [A repair took an older block from another history](bug-another-history-proves-a-block.md)
 - [A drive whose read errors pass is erased with the last copy](bug-read-errors-pass-too-late.md)
+- [A merge or a flattening turned a read error into lost data](bug-merge-makes-read-errors-final.md)
+- [Status said to overwrite a block whose read errors had passed](bug-status-keeps-a-passed-read-error.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)

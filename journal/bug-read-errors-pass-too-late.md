@@ -17,3 +17,5 @@ A single failed read does not do this, since the store tries each block three ti
 | Besides, the gate keeps any running copy that has damage while its group has too | That saved all 80. But where the errors never pass, no move or rebuild of that group ever ends, and the cluster does not become healthy. That breaks promise L9, and 6 of 40 seeds of `erasures` failed. |
 
 A limit on that wait would only move the loss to errors that last longer. A real fix needs an operator's word that the block is given up, and a status that asks for it.
+
+Merges and flattenings [had the same fault](bug-merge-makes-read-errors-final.md). They can wait, so they do.

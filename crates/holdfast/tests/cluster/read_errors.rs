@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use holdfast_campaign::shell::Running;
 use holdfast_campaign::{Cluster, Spec, eventually};
 use holdfast_drive::sim::UNREADABLE;
-use holdfast_nbd::client::{Client, Command};
+use holdfast_nbd::Command;
+use holdfast_nbd::client::Client;
 
 use crate::support::{
     BLOCK, MIB, await_merge, connect, expect_at, json, noise, one_drive_each, open, save,

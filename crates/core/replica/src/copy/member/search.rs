@@ -55,7 +55,8 @@ impl Search {
     }
 
     fn retry_failed_reads(&mut self, cx: &Context, damage: &mut Damage) {
-        let after = |doublings| (cx.now() + cx.timing().patience() * (1 << doublings), doublings);
+        let after =
+            |doublings: u32| (cx.now() + cx.timing().patience() * (1_u32 << doublings), doublings);
         self.read_again = match self.read_again {
             _ if damage.failed_readers().is_empty() => None,
             None => Some(after(0)),

@@ -3,7 +3,7 @@
 //! Invariant: no two attachments ever have the same [`AttachmentId`], and a volume is rolled back,
 //! taken by force or deleted only between attachments. A migration does not end one.
 
-use holdfast_block::VolumeId;
+use holdfast_block::{LayerId, VolumeId};
 
 /// No volume's name has it, and neither a URI nor a shell needs it escaped.
 const SEPARATOR: char = '~';
@@ -11,11 +11,17 @@ const SEPARATOR: char = '~';
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AttachmentId {
     pub volume: VolumeId,
-    /// In which it began. An export has a volume id of its own, and 0 here.
+    /// In which it began. An export has a volume id of its own, and here a number that stands for its snapshot.
     pub generation: u64,
 }
 
 impl AttachmentId {
+    /// Of an export of the snapshot of `volume` whose highest layer is `top`. Every export of that
+    /// snapshot has the same generation, on any host, and no export of another has it.
+    pub fn of_export(export: VolumeId, volume: VolumeId, top: LayerId) -> Self {
+        Self { volume: export, generation: volume.0 ^ u64::from(top.0) }
+    }
+
     /// What an NBD client asks for, if it wants this attachment of the volume called `name`.
     pub fn full_name(self, name: &str) -> String {
         format!("{name}{SEPARATOR}{:x}.{}", self.volume.0, self.generation)

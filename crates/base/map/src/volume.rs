@@ -84,7 +84,13 @@ pub struct Grant {
 
 impl Grant {
     pub fn attachment(&self) -> AttachmentId {
-        AttachmentId { volume: self.volume.id, generation: self.visits.terms.first }
+        match self.backing.sources.first().filter(|_| self.volume.is_export()) {
+            Some(Source { volume, layers, .. }) => {
+                let top = layers.highest().unwrap_or_default();
+                AttachmentId::of_export(self.volume.id, *volume, top)
+            }
+            None => AttachmentId { volume: self.volume.id, generation: self.visits.terms.first },
+        }
     }
 
     /// The owner is to finish what it has begun, and to begin no writes of its own.

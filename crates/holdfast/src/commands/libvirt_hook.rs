@@ -7,7 +7,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use holdfast_runtime::client::Client;
 use holdfast_runtime::{ClusterFile, gateway};
 
@@ -42,6 +42,7 @@ impl LibvirtHook {
                 continue;
             }
             let client = client?;
+            let name = &spell_out(&client, name)?;
             if !is_migrating && is_volume {
                 let volume = client.count_clients(name, TIMEOUT)?;
                 ensure!(
@@ -56,4 +57,17 @@ impl LibvirtHook {
         }
         Ok(())
     }
+}
+
+/// The socket of a snapshot with a long name is called `@` and the snapshot's id.
+fn spell_out(client: &Client, name: &str) -> Result<String> {
+    let Some(id) = name.strip_prefix('@').and_then(|id| id.parse::<u64>().ok()) else {
+        return Ok(name.to_owned());
+    };
+    for page in client.all_snapshots() {
+        if let Some(snapshot) = page?.iter().find(|it| it.id == id) {
+            return Ok(format!("{}@{}", snapshot.volume, snapshot.name));
+        }
+    }
+    bail!("the snapshot that the socket {name} served has been deleted")
 }

@@ -226,6 +226,33 @@ fn over_tcp_a_client_from_before_a_rollback_gets_errors_and_disturbs_nobody() ->
     cluster.finish()
 }
 
+/// QEMU aborts if it reconnects to a disk that has shrunk.
+#[test]
+fn a_client_of_a_deleted_volume_is_not_told_the_size_of_a_smaller_namesake() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
+    let over_tcp = |name: &str| format!("nbd://{address}/{name}").parse::<client::Uri>();
+    let old = cluster.volume("disk", "--size 64M")?;
+    let bare = client::Uri { export: "disk".into(), ..old.clone() };
+    connect(&over_tcp("disk")?)?.flush()?;
+    let mut guest = connect(&old)?;
+    guest.flush()?;
+    cluster.run("volume delete disk --force")?;
+    let new = cluster.volume("disk", "--size 8M")?;
+    // The second bare name meets the bar that the first has earned.
+    for uri in [&old, &bare, &bare, &over_tcp(&old.export)?, &over_tcp("disk")?] {
+        let mut deposed = connect(uri)?;
+        assert!(deposed.info().size >= 64 * MIB as u64, "{uri:?}");
+        let read = deposed.read(60 * MIB as u64, 512);
+        assert!(matches!(read, Err(client::Error::Failed(it)) if it.errno == Errno::Io));
+    }
+    for uri in [&new, &over_tcp(&new.export)?] {
+        assert_eq!(connect(uri)?.info().size, 8 * MIB as u64);
+    }
+    cluster.finish()
+}
+
 /// Nothing tells the next gateway whether this process had finished with what it had open.
 #[test]
 fn a_program_whose_gateway_died_gets_new_disks_by_their_new_addresses_alone() -> Result<()> {

@@ -67,6 +67,22 @@ fn both_ends_are_connected_and_the_first_write_takes_the_volume() -> Result<()> 
     cluster.finish()
 }
 
+#[test]
+fn the_hook_offers_a_snapshot_with_a_long_name() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let name = format!("disk@{}", "n".repeat(48));
+    cluster.run("volume create disk --size 4M")?;
+    cluster.run(&format!("snapshot create {name}"))?;
+    let xml = cluster.run(&format!("volume libvirt-xml {name}"))?.replace("gateway1", "gateway2");
+    let script = r#"echo "$1" | "$2" --cluster "$3" libvirt-hook guest migrate begin -"#;
+    let mut hook = Command::new("sh");
+    hook.args(["-c", script, "sh", &xml]);
+    shell::run(hook.args([spec().program, cluster.dir().join("gateway2.toml")]))?;
+    let socket = xml.split("socket='").nth(1).and_then(|rest| rest.split('\'').next()).unwrap();
+    expect_at(&mut connect(&format!("nbd+unix:///?socket={socket}").parse()?)?, 0, &[0; BLOCK])?;
+    cluster.finish()
+}
+
 /// The host that a volume has just left keeps its sockets for a while, but is not invited.
 #[test]
 fn the_hook_is_not_misled_by_sockets_that_are_left_over() -> Result<()> {

@@ -359,6 +359,26 @@ fn a_backup_that_outlasts_its_baseline_fails_though_the_name_is_used_again() -> 
 }
 
 #[test]
+fn an_old_uri_reads_its_own_snapshot_or_nothing() -> Result<()> {
+    let (cluster, mut disk, data) = filled()?;
+    cluster.run("snapshot create db@nightly")?;
+    let old = cluster.run("volume uri db@nightly")?.trim().parse()?;
+    cluster.run("volume detach db@nightly")?;
+    eventually("the export to end", || Ok(connect(&old).err()))?;
+    let uri = cluster.run("volume uri db@nightly")?;
+    let read = |uri: &str| shell::script(r#"qemu-io -r -f raw -c 'read 0 4k' "$1""#, [uri]);
+    expect_at(&mut connect(&old)?, 0, &data)?;
+    read(uri.trim())?;
+
+    save(&mut disk, &noise(1, SIZE))?;
+    cluster.run("snapshot delete db@nightly")?;
+    cluster.run("snapshot create db@nightly")?;
+    read(cluster.run("volume uri db@nightly")?.trim())?;
+    assert!(read(uri.trim()).is_err());
+    cluster.finish()
+}
+
+#[test]
 fn space_comes_back() -> Result<()> {
     let cluster = Cluster::up(spec())?;
     let (empty, slack) = (used_bytes(&cluster)?, 4 * MIB);

@@ -53,7 +53,7 @@ use crate::protocol::{REQUEST_HEADER_BYTES, REQUEST_MAGIC, request as kind};
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub requests: usize,
-    /// Counts unanswered reads and writes, and unsent replies. One request may overshoot it.
+    /// Counts unanswered reads, writes and block status, and unsent replies. One request may overshoot it.
     pub bytes: usize,
 }
 
@@ -248,13 +248,13 @@ impl Session {
 
     fn issue(&mut self, header: Header) -> Ticket {
         self.requests_in_flight += 1;
-        self.bytes_in_flight += header.cost_bytes();
+        self.bytes_in_flight += header.cost_bytes(&self.terms);
         Ticket(header)
     }
 
     fn redeem(&mut self, Ticket(header): Ticket) -> Header {
         self.requests_in_flight -= 1;
-        self.bytes_in_flight -= header.cost_bytes();
+        self.bytes_in_flight -= header.cost_bytes(&self.terms);
         header
     }
 

@@ -4,7 +4,12 @@ use bytes::{Buf, Bytes};
 
 use super::Terms;
 use crate::protocol::{request as kind, request_flag as flag};
-use crate::{Command, Errno, MAXIMUM_PAYLOAD, MINIMUM_BLOCK};
+use crate::{Command, Errno, MAXIMUM_PAYLOAD, MINIMUM_BLOCK, PREFERRED_BLOCK};
+
+/// What the owner needs for each block, while it finds out the status of a range.
+const SURVEY_BYTES: usize = 64;
+/// An extent is held once in its list, and once in the reply.
+const EXTENT_BYTES: usize = 16;
 
 /// A command whose range is not empty, is made of whole sectors and lies inside the export.
 #[derive(Debug)]
@@ -73,9 +78,18 @@ impl Header {
         if self.kind == kind::WRITE { self.length as usize } else { 0 }
     }
 
-    /// The memory that it ties up until it is answered.
-    pub fn cost_bytes(&self) -> usize {
+    fn data_bytes(&self) -> usize {
         if matches!(self.kind, kind::READ | kind::WRITE) { self.length as usize } else { 0 }
+    }
+
+    /// The memory that it ties up until it is answered. Block status is charged for the worst case:
+    /// in every context, each block differs from the last, for as far as one read could go.
+    pub fn cost_bytes(&self, terms: &Terms) -> usize {
+        if self.kind != kind::BLOCK_STATUS {
+            return self.data_bytes();
+        }
+        let blocks = self.length.min(MAXIMUM_PAYLOAD).div_ceil(PREFERRED_BLOCK) as usize + 1;
+        blocks * (SURVEY_BYTES + terms.contexts.len() * EXTENT_BYTES)
     }
 
     pub fn check(&self, terms: &Terms) -> Result<(), Refusal> {
@@ -98,7 +112,7 @@ impl Header {
             Err(Refusal::NoContext)
         } else if length == 0 {
             Err(Refusal::Empty)
-        } else if self.cost_bytes() > MAXIMUM_PAYLOAD as usize {
+        } else if self.data_bytes() > MAXIMUM_PAYLOAD as usize {
             Err(Refusal::TooLong(length))
         } else if !(offset | u64::from(length)).is_multiple_of(MINIMUM_BLOCK.into()) {
             Err(Refusal::Unaligned { offset, length })

@@ -2,7 +2,9 @@
 
 use bytes::{Buf, Bytes};
 use holdfast_nbd::Command;
-use holdfast_nbd::server::{Event, Export, Limits, ProtocolError, Request, Segment, Session};
+use holdfast_nbd::server::{
+    Context, Event, Export, Limits, ProtocolError, Request, Segment, Session,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -199,6 +201,27 @@ fn a_goodbye_waits_for_the_replies_before_it() {
     assert!(!guest.session.is_finished());
     guest.output();
     assert!(guest.session.is_finished());
+}
+
+#[test]
+fn block_status_is_charged_for_the_answers_that_it_may_get() {
+    const LENGTH: u32 = 32 << 20;
+    for count in [1, 30] {
+        let contexts: Vec<_> =
+            (0..count).map(|id| Context::dirty_bitmap(&id.to_string(), id)).collect();
+        let mut selection = [[0; 4], count.to_be_bytes()].concat();
+        for Context { name, .. } in &contexts {
+            selection.extend((name.len() as u32).to_be_bytes().into_iter().chain(name.bytes()));
+        }
+        let export = Export { contexts, ..Export::new("", LENGTH.into()) };
+        let mut guest = Guest::greeted(export, Limits::default());
+        guest.send(&[option(8, b""), option(10, &selection), option(7, &[0; 6])].concat()).unwrap();
+        guest.send(&request(7, 0, 0, LENGTH).repeat(1024)).unwrap();
+        // Each block may be an extent of 8 bytes, in a list and then in the reply.
+        let most_bytes = guest.requests.len() * (count * LENGTH / 4096 * 16) as usize;
+        assert!((1..=68 << 20).contains(&most_bytes), "{most_bytes} bytes for {count} contexts");
+        assert!(guest.session.held_bytes() >= most_bytes);
+    }
 }
 
 /// Requests that are often valid, and otherwise wrong in one or two ways.

@@ -12,7 +12,7 @@ use holdfast_map::{Asker, AttachmentId, Grant, Reason, Terms, Visits};
 
 use super::Lane;
 use crate::context::Rare;
-use crate::migration::{Visit, Waiting, has_lost};
+use crate::migration::{Visit, Waiting, has_lost, would_bar};
 use crate::volume::{Caller, ClientCall, Volume};
 use crate::{ClientId, Error, Event, GuestId, Origin, Pin, Program, Request, Resident};
 
@@ -76,18 +76,31 @@ impl Lane {
         let Some(grant) = self.grant_of(volume) else { return false };
         let present = grant.attachment();
         match (origin, named) {
+            // A certificate names an export by its id alone.
+            (_, Some(it))
+                if grant.volume.is_export() && (it.volume, it.generation) == (volume, 0) =>
+            {
+                false
+            }
             (Origin::Remote, Some(named)) => named != present,
             (Origin::Remote, None) => {
                 // What the name meant in an earlier tenure has gone with that memory.
-                present.generation > 1
+                grant.visits.terms.first > 1
                     || self.cx.tenure.since > 1
                     || self.cx.host.meaning_of(&grant.volume.name).is_some_and(|it| it != volume)
             }
             (Origin::Local(_), Some(named)) if !grant.volume.is_export() => {
                 named.volume != volume || named.generation > present.generation
             }
-            (Origin::Local(_), _) => false,
+            // Another export of the same snapshot is the same disk.
+            (Origin::Local(_), Some(named)) => named.generation != present.generation,
+            (Origin::Local(_), None) => false,
         }
+    }
+
+    /// Whether the guest would get only errors, if it connected now by any but the present full name.
+    pub fn would_bar(&self, volume: VolumeId, guest: GuestId) -> bool {
+        self.grant_of(volume).is_some_and(|grant| would_bar(&self.cx, grant, guest))
     }
 
     /// For a client that has asked for the volume by its bare name.

@@ -39,6 +39,11 @@ impl Lane {
                 else {
                     return;
                 };
+                if question != Question::Flush
+                    && self.volumes[&id.volume].visitor_must_wait(self.cx.now)
+                {
+                    return;
+                }
                 // The visitor may not have heard yet.
                 let newest = grant.visits.newest_writer.max(*newest_writer);
                 let is_overtaken = id.last_writer.is_some_and(|it| it < newest)

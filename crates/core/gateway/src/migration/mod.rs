@@ -10,6 +10,6 @@ mod visit;
 
 pub use parked::{Parked, Waiting};
 pub use proxied::ProxiedRequests;
-pub use residents::{Residents, has_lost};
+pub use residents::{Residents, has_lost, would_bar};
 pub use stays::{Stays, Usage};
 pub use visit::Visit;

@@ -70,6 +70,45 @@ pub fn has_lost(cx: &Context, note: &Resident) -> bool {
     !note.has_hung_up || cx.host.is_barred(note.guest, note.name.as_str())
 }
 
+/// The notes that the guest of `first` has left under the same name, and whether some may be missing.
+fn earlier_notes(cx: &Context, first: &Resident) -> (Vec<Resident>, bool) {
+    let mut notes = cx.host.residents();
+    notes.retain(|it| it.guest == first.guest);
+    let is_unknown = cx.host.started_at(first.guest) < cx.tenure.unknown_before
+        && notes.iter().all(|it| it.tenure != first.tenure);
+    notes.retain(|it| it.name == first.name);
+    (notes, is_unknown)
+}
+
+/// Whether an earlier note is of a disk that its guest has not closed, and that is not the granted one.
+fn had_another_disk(cx: &Context, grant: &Grant, first: &Resident, note: &Resident) -> bool {
+    let is_same_disk = if grant.volume.is_export() {
+        note.volume == first.volume || note.snapshot == first.snapshot
+    } else {
+        note.volume == first.volume && is_current(cx, grant, note)
+    };
+    (!note.has_hung_up || note.may_return) && !is_same_disk
+}
+
+/// The bar that only the present attachment's full name gets past.
+fn bar_unless_exact(name: &str) -> String {
+    format!("{name}~")
+}
+
+fn is_barred(cx: &Context, guest: GuestId, name: &str, is_exact: bool) -> bool {
+    let is_barred = |name| cx.host.is_barred(guest, name);
+    is_barred(name) || is_barred(EVERY_VOLUME) || (!is_exact && is_barred(&bar_unless_exact(name)))
+}
+
+/// Whether [`Residents::admit`] would shut out a guest that does not ask for this very attachment.
+pub fn would_bar(cx: &Context, grant: &Grant, guest: GuestId) -> bool {
+    let first = first_note(cx, grant, guest);
+    let (notes, is_unknown) = earlier_notes(cx, &first);
+    is_unknown
+        || notes.iter().any(|it| had_another_disk(cx, grant, &first, it))
+        || is_barred(cx, guest, &grant.volume.name, false)
+}
+
 impl Residents {
     pub fn recall(cx: &mut Context) -> Self {
         let own = cx.host.residents().into_iter().filter(|it| cx.config.serves(it.volume));
@@ -180,22 +219,9 @@ impl Residents {
         is_exact: bool,
     ) -> bool {
         let (guest, name) = (first.guest, grant.volume.name.as_str());
-        // The bar that only the present attachment's full name gets past.
-        let unless_exact = format!("{name}~");
-        let mut notes = cx.host.residents();
-        notes.retain(|it| it.guest == guest);
-        let is_unknown = cx.host.started_at(guest) < cx.tenure.unknown_before
-            && notes.iter().all(|it| it.tenure != first.tenure);
-        notes.retain(|it| it.name == first.name);
-        let is_same_disk = |it: &Resident| {
-            if grant.volume.is_export() {
-                it.volume == first.volume || it.snapshot == first.snapshot
-            } else {
-                it.volume == first.volume && is_current(cx, grant, it)
-            }
-        };
-        let has_lost_its_disk =
-            |it: &Resident| (!it.has_hung_up || it.may_return) && !is_same_disk(it);
+        let unless_exact = bar_unless_exact(name);
+        let (notes, is_unknown) = earlier_notes(cx, &first);
+        let has_lost_its_disk = |it: &Resident| had_another_disk(cx, grant, &first, it);
         if is_unknown || notes.iter().any(has_lost_its_disk) {
             // A change of tenure leaves the full name as it was, so that name then shows nothing.
             let had_another_name = |it: &Resident| {
@@ -220,8 +246,7 @@ impl Residents {
                 return true;
             }
         }
-        let is_barred = |name| cx.host.is_barred(guest, name);
-        is_barred(name) || is_barred(EVERY_VOLUME) || (!is_exact && is_barred(&unless_exact))
+        is_barred(cx, guest, name, is_exact)
     }
 
     fn put(&mut self, cx: &mut Context, resident: Resident) -> io::Result<()> {

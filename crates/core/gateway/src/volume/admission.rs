@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Time};
 
-use super::Volume;
 use super::share::Shares;
+use super::{Caller, Volume};
 use crate::Request;
 use crate::context::{Context, Rare, Sleeper};
 use crate::stream::{Piece, Stream};
@@ -27,9 +27,17 @@ impl Volume {
         self.failure.is_none() && (is_blocked || now < self.throttle.opens_at())
     }
 
-    pub(super) fn charge(&mut self, cx: &mut Context, request: &Request) {
+    /// Whether a visitor's read should go unanswered for now. It is asked again.
+    pub fn visitor_must_wait(&self, now: Time) -> bool {
+        now < self.throttle.opens_to_visitors_at()
+    }
+
+    pub(super) fn charge(&mut self, cx: &mut Context, caller: Caller, request: &Request) {
         self.outstanding.shares.writes.note_request(request);
         self.throttle.charge(cx.now, self.grant.volume.limits, request);
+        if caller.client().is_none() && *request != Request::Flush {
+            self.throttle.note_visitor();
+        }
         if cx.now < self.throttle.opens_at() {
             self.wake_when_open(cx);
         }

@@ -1,7 +1,7 @@
 //! An operator's limits on a volume's requests and bytes each second.
 //!
 //! Invariant: over any span, a guest that heeds `Lane::has_room` gets at most what the limits allow
-//! for that span and [`BURST`] more, plus one request.
+//! for that span and [`BURST`] more, plus one request. What visitors read counts too, and adds one more request.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -20,12 +20,24 @@ const BURST: Duration = Duration::from_millis(100);
 pub struct Throttle {
     requests: Time,
     bytes: Time,
+    /// When a visitor's last request, and all before it, will have been paid for.
+    visitors: Time,
     pub alarm: Alarm,
 }
 
 impl Throttle {
     pub fn opens_at(&self) -> Time {
         self.requests.max(self.bytes)
+    }
+
+    /// A visitor asks only now and then, so beside a busy guest it would never find the throttle open.
+    /// It waits only for what was owed after its own last request. So the two take turns.
+    pub fn opens_to_visitors_at(&self) -> Time {
+        self.visitors
+    }
+
+    pub fn note_visitor(&mut self) {
+        self.visitors = self.opens_at();
     }
 
     /// Flushes are free: a hypervisor sends hundreds a second that have nothing to do.
@@ -43,6 +55,7 @@ impl Throttle {
     /// What was owed at the old price is forgiven, so that a raised limit takes hold at once.
     pub fn forgive(&mut self, now: Time) {
         (self.requests, self.bytes) = (self.requests.min(now), self.bytes.min(now));
+        self.visitors = self.visitors.min(now);
     }
 }
 

@@ -176,6 +176,32 @@ fn is_read_for_visitor(rig: &mut Rig) -> bool {
     rig.relayed.pop().is_some()
 }
 
+#[test]
+fn a_visitor_and_a_guest_share_the_volumes_limit() {
+    let mut rig = Rig::new();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    change_visits(&mut rig, |grant| {
+        grant.visits.handover = None;
+        grant.volume.limits.iops = std::num::NonZeroU64::new(10);
+    });
+    for is_guest_busy in [false, true] {
+        let (mut for_guest, mut for_visitor) = (0, 0);
+        for _ in 0..1000 {
+            while is_guest_busy && rig.lane.has_room(CLIENT) {
+                assert_eq!(rig.ask(read(0)), filled(0));
+                for_guest += 1;
+            }
+            for_visitor += u32::from(is_read_for_visitor(&mut rig));
+            rig.pass(10);
+        }
+        assert!((98..=103).contains(&(for_guest + for_visitor)), "{for_guest} and {for_visitor}");
+        assert!(
+            for_visitor >= 45 && (for_guest >= 45) == is_guest_busy,
+            "{for_guest} and {for_visitor}"
+        );
+    }
+}
+
 /// The rig plays the managers only so far as to extend the invitation.
 #[test]
 fn a_visitor_reads_no_write_after_its_day_however_often_the_owner_restarts() {

@@ -173,11 +173,11 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
     let export = |&(gateway, id): &(_, VolumeId)| {
         let gateway = view.map.gateways.get(&gateway)?;
         let report = view.lane(gateway.lane_of(id)).and_then(|lane| lane.get(&id));
-        let attachment = holdfast_map::AttachmentId { volume: id, generation: 0 };
+        let attachment = holdfast_map::AttachmentId::of_export(id, volume.spec.id, snapshot.top());
         Some(ExportInfo {
             id,
             gateway: gateway.info.name.clone(),
-            uri: gateway.info.uri(&volume.export_name(snapshot, id), attachment),
+            uri: gateway.info.uri(&volume.export_name(snapshot), attachment),
             serving: report
                 .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
         })
@@ -207,5 +207,5 @@ fn was_ever_taken(map: &Mirror, name: &SnapshotName, id: u64) -> bool {
 }
 
 fn id_of((volume, snapshot): Found) -> u64 {
-    u64::from(volume.spec.id.number()) << 32 | u64::from(snapshot.top().0)
+    volume.snapshot_number(snapshot)
 }

@@ -84,7 +84,7 @@ impl Mirror {
         let baselines = baselines(&volume.history, snapshot, baselines_bytes);
         let spec = VolumeSpec {
             id,
-            name: volume.export_name(snapshot, id),
+            name: volume.export_name(snapshot),
             size_bytes: snapshot.size_bytes,
             groups: Vec::new(),
             layer: LayerId(0),
@@ -143,10 +143,19 @@ impl VolumeRecord {
         [own].into_iter().chain(self.history.parents.iter().cloned())
     }
 
-    /// `VOLUME@NAME`, unless that is too long for a socket's path.
-    pub fn export_name(&self, snapshot: &Snapshot, id: VolumeId) -> String {
+    /// The snapshot's id in the API.
+    pub fn snapshot_number(&self, snapshot: &Snapshot) -> u64 {
+        u64::from(self.spec.id.number()) << 32 | u64::from(snapshot.top().0)
+    }
+
+    /// `VOLUME@NAME`, unless that is too long for a socket's path. It is the same on every host.
+    pub fn export_name(&self, snapshot: &Snapshot) -> String {
         let name = format!("{}@{}", self.spec.name, snapshot.name);
-        if name.len() <= LONGEST_NAME { name } else { format!("@{id}") }
+        if name.len() <= LONGEST_NAME {
+            name
+        } else {
+            format!("@{}", self.snapshot_number(snapshot))
+        }
     }
 
     /// Of the present attachment, or else of the last.

@@ -4,6 +4,7 @@
 //! floods, dribbles or reads nothing slows only its own volume. However many a volume has, their
 //! buffers together exceed [`MOST_BUFFERED_BYTES`] by little more than one request.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -130,11 +131,19 @@ impl Connection {
         exports: &dyn Exports,
     ) -> io::Result<Pause> {
         let (mut has_read, mut arrived_by) = (false, now());
+        // It looks through all the host's notes, and a handshake may ask for any number of names.
+        let (volume, origin, would_bar) = (self.volume, self.origin, OnceCell::new());
         for _ in 0..REQUESTS_PER_TURN {
             if !lane.has_room(client) || !self.has_room() {
                 break;
             }
-            let event = self.session.poll(&ByFullName(exports));
+            let is_shut_out = &|named| {
+                let Origin::Local(guest) = origin else { return false };
+                lane.is_misnamed(volume, origin, named)
+                    || (named != lane.attachment(volume)
+                        && *would_bar.get_or_init(|| lane.would_bar(volume, guest)))
+            };
+            let event = self.session.poll(&ByFullName { exports, is_shut_out });
             self.charge();
             match event.map_err(io::Error::other)? {
                 Some(Event::Opened(export)) => {

@@ -155,6 +155,8 @@ struct Choice {
     named: Option<AttachmentId>,
     /// To refuse it would look like a restart, which QEMU waits out.
     has_left: bool,
+    /// It means a volume that has left, whether or not another has the name now.
+    means_departed: bool,
 }
 
 /// The volumes that one client may know of.
@@ -180,8 +182,8 @@ impl Visible<'_> {
             };
             if let Some(Event::Opened(export)) = event {
                 // A client must not be given a volume that has come since it was told of none.
-                let has_left = export.size == translate::departed("").size;
-                return Ok(self.choose(&export.name).filter(|it| it.has_left == has_left));
+                let is_departed = export.size == translate::departed("").size;
+                return Ok(self.choose(&export.name).filter(|it| it.means_departed == is_departed));
             }
             let (was_saturated, mut output) = (session.is_saturated(), Vec::new());
             session.write_to(&mut output)?;
@@ -217,7 +219,7 @@ impl Visible<'_> {
             };
             let volume = meant.into_iter().find(|id| self.is_granted(id) && !directory.has(*id))?;
             let named = Some(AttachmentId { volume, generation: NO_GENERATION });
-            return Some(Choice { volume, named, has_left: true });
+            return Some(Choice { volume, named, has_left: true, means_departed: true });
         };
         // The lane judges a bare name by what it has meant on this machine. That is enough only for
         // a plain client, since others can reach a new machine at the same address. But most
@@ -227,7 +229,9 @@ impl Visible<'_> {
             _ => directory.find(name).is_some_and(|it| !it.read_only).into(),
         });
         let named = named.or(generation.map(|generation| AttachmentId { volume, generation }));
-        Some(Choice { volume, named, has_left: false })
+        let meant = named.map(|it| it.volume).or_else(|| self.shared.host.meaning_of(name));
+        let means_departed = meant.is_some_and(|it| it != volume);
+        Some(Choice { volume, named, has_left: false, means_departed })
     }
 }
 
@@ -238,7 +242,10 @@ impl Exports for Asked<'_> {
     fn find(&self, name: &str) -> Option<Export> {
         let found = self.0.choose(name).and_then(|choice| match choice.has_left {
             true => Some(translate::departed(name)),
-            false => ByFullName(&self.0.shared.directory).find(name),
+            false => {
+                let is_shut_out = &|_| choice.means_departed;
+                ByFullName { exports: &self.0.shared.directory, is_shut_out }.find(name)
+            }
         });
         self.1.set(self.1.get() || found.is_none());
         // A rewrite waits until TCP has acknowledged the last answer for its blocks. On the same

@@ -53,12 +53,20 @@ pub fn departed(name: &str) -> Export {
 }
 
 /// Offers the same exports by any full name too. Whether it is the right one, their lane decides.
-pub struct ByFullName<'a>(pub &'a dyn Exports);
+pub struct ByFullName<'a> {
+    pub exports: &'a dyn Exports,
+    /// Whether a client that asks by this name will get only errors. It may have had a larger disk,
+    /// and QEMU aborts if its disk has shrunk. So it is told the size of a [`departed`] one.
+    pub is_shut_out: &'a dyn Fn(Option<AttachmentId>) -> bool,
+}
 
 impl Exports for ByFullName<'_> {
     fn find(&self, asked: &str) -> Option<Export> {
         let (name, attachment) = AttachmentId::split(asked);
-        let export = self.0.find(name)?;
+        let mut export = self.exports.find(name)?;
+        if (self.is_shut_out)(attachment) {
+            export.size = departed(name).size;
+        }
         Some(if attachment.is_some() {
             Export { name: asked.to_owned(), ..export }
         } else {
@@ -67,7 +75,7 @@ impl Exports for ByFullName<'_> {
     }
 
     fn names(&self) -> Vec<String> {
-        self.0.names()
+        self.exports.names()
     }
 }
 

@@ -302,7 +302,12 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
 - [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
 - [A repair took an older block from another history](bug-another-history-proves-a-block.md)
+- [Block status with many bitmaps made a gateway take gigabytes](bug-bitmaps-swell-a-gateway.md)
+- [The libvirt hook failed for a snapshot with a long name](bug-hook-long-snapshot-name.md)
+- [A visitor's reads ignored the volume's limit, and the owner's guest paid](bug-limit-at-visitor.md)
+- [A deleted snapshot's URI read the next snapshot of that name](bug-old-uri-reads-another-snapshot.md)
 - [A drive whose read errors pass is erased with the last copy](bug-read-errors-pass-too-late.md)
+- [A deposed QEMU aborted when it redialled into a smaller volume](bug-smaller-namesake-aborts-qemu.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)

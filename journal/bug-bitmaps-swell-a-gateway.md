@@ -1,0 +1,16 @@
+# Block status with many bitmaps made a gateway take gigabytes
+
+A tester of the clients found it.
+
+**How it showed.** One connection to a snapshot selected 30 dirty bitmaps, and sent 1,024 block-status requests over 32 MiB in which every other block had changed.
+The gateway grew from 18 MiB to 3.4 GiB, and with one bitmap to 590 MiB. That broke promises L12 and T4.
+
+**The cause.** A connection was charged nothing for block status until the reply was complete. Until then each request kept a list for every context.
+
+**The fix.** It is charged on arrival for the worst case: 64 bytes for each block, and 16 more in each context. So the limits of a connection and of a volume hold for it
+as they do for reads.
+
+**Tests.** `block_status_is_charged_for_the_answers_that_it_may_get` catches the planted bug `block-status-is-free`.
+
+**The cost.** A connection has about 100 of the largest requests under way, where it had 1,024, and fewer with several contexts. One request may still overshoot the
+limit. With all of 1,000 bitmaps selected, that one is 126 MiB.

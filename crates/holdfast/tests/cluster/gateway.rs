@@ -234,7 +234,8 @@ fn a_client_of_a_deleted_volume_is_not_told_the_size_of_a_smaller_namesake() -> 
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let over_tcp = |name: &str| format!("nbd://{address}/{name}").parse::<client::Uri>();
     let old = cluster.volume("disk", "--size 64M")?;
-    let bare = client::Uri { export: "disk".into(), ..old.clone() };
+    let bare: client::Uri =
+        cluster.run("volume uri disk")?.trim().replace(&old.export, "disk").parse()?;
     connect(&over_tcp("disk")?)?.flush()?;
     let mut guest = connect(&old)?;
     guest.flush()?;

@@ -22,6 +22,9 @@ pub struct Config {
     pub rack: String,
     /// Where others reach this shard.
     pub address: SocketAddr,
+    /// The same for all the shards of a server, and for no other process that can run beside it at that
+    /// IP address. A server whose place has changed waits 10 s for its drives.
+    pub place: u64,
     pub cluster: ClusterId,
     pub key: ChecksumKey,
     pub permits: PermitKey,

@@ -17,6 +17,7 @@ mod http_server;
 mod log;
 pub mod manager;
 mod metrics;
+mod place;
 mod reactor;
 mod recovery_thread;
 pub mod server;

@@ -20,6 +20,7 @@ use holdfast_store::{OpenError, Recovery, Store};
 struct Progress {
     requests: Vec<Request>,
     drive: Option<DriveId>,
+    is_new: bool,
     is_replaying: bool,
     outcome: Option<Result<Store, OpenError>>,
 }
@@ -31,6 +32,7 @@ struct RecoveryThread {
     unanswered: usize,
     requests: VecDeque<Request>,
     drive: Option<DriveId>,
+    is_new: bool,
     is_replaying: bool,
 }
 
@@ -41,8 +43,16 @@ pub(crate) fn recover_on_a_thread(mut recovery: Recovery) -> Box<dyn Recover> {
     let work =
         move || arrivals.iter().try_for_each(|it| reports.send(step(&mut recovery, it)).ok());
     thread::Builder::new().name("recovery".into()).spawn(work).expect("a thread can be started");
-    let (unanswered, drive, is_replaying) = Default::default();
-    Box::new(RecoveryThread { completions, progress, unanswered, requests, drive, is_replaying })
+    let (unanswered, drive, is_new, is_replaying) = Default::default();
+    Box::new(RecoveryThread {
+        completions,
+        progress,
+        unanswered,
+        requests,
+        drive,
+        is_new,
+        is_replaying,
+    })
 }
 
 fn step(recovery: &mut Recovery, completion: Completion) -> Progress {
@@ -50,6 +60,7 @@ fn step(recovery: &mut Recovery, completion: Completion) -> Progress {
     Progress {
         requests: std::iter::from_fn(|| recovery.poll_io()).collect(),
         drive: recovery.drive(),
+        is_new: recovery.is_new(),
         is_replaying: recovery.is_replaying(),
         outcome: recovery.poll_done(),
     }
@@ -69,15 +80,15 @@ impl Machine for RecoveryThread {
 
     fn poll_done(&mut self) -> Option<Self::Output> {
         loop {
-            let Progress { requests, drive, is_replaying, outcome } = match self.progress.try_recv()
-            {
-                Ok(progress) => progress,
-                Err(TryRecvError::Empty) => return None,
-                Err(TryRecvError::Disconnected) => panic!("the recovery's thread has panicked"),
-            };
+            let Progress { requests, drive, is_new, is_replaying, outcome } =
+                match self.progress.try_recv() {
+                    Ok(progress) => progress,
+                    Err(TryRecvError::Empty) => return None,
+                    Err(TryRecvError::Disconnected) => panic!("the recovery's thread has panicked"),
+                };
             self.unanswered -= 1;
             self.requests.extend(requests);
-            (self.drive, self.is_replaying) = (drive, is_replaying);
+            (self.drive, self.is_new, self.is_replaying) = (drive, is_new, is_replaying);
             if outcome.is_some() {
                 return outcome;
             }
@@ -88,6 +99,10 @@ impl Machine for RecoveryThread {
 impl Recover for RecoveryThread {
     fn drive(&self) -> Option<DriveId> {
         self.drive
+    }
+
+    fn is_new(&self) -> bool {
+        self.is_new
     }
 
     fn is_replaying(&self) -> bool {

@@ -97,6 +97,7 @@ impl Cluster {
                 tuning: holdfast_store::Tuning::for_drive,
                 recover: holdfast_replica::recover_in_place,
                 claims: Default::default(),
+                place: 0,
                 entropy: u64::from(index) << 32,
             };
             let mut shard = Shard::new(now, config);

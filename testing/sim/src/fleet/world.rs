@@ -160,6 +160,7 @@ impl World {
                     tuning: holdfast_store::Tuning::for_drive,
                     recover: holdfast_replica::recover_in_place,
                     claims: Default::default(),
+                    place: 0,
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

@@ -50,6 +50,8 @@ pub struct Drive {
     has_turn: bool,
     /// From when the drive is known to be one of the cluster's until it fails.
     ownership: Option<Ownership>,
+    /// No later than the first reading of the superblocks by the recovery that is under way.
+    looked_at: Time,
     stage: Stage,
     /// What the drive finished after the lease had run out. It may have done so behind the back of
     /// another server's recovery, so it counts only if the lease is renewed.
@@ -84,6 +86,7 @@ impl Drive {
             claimant: Claimant::new(&slot),
             has_turn: false,
             ownership: None,
+            looked_at: shared.now,
             slot,
             was_opened: true,
             blocks,
@@ -100,6 +103,7 @@ impl Drive {
             claimant: Claimant::new(&slot),
             has_turn: false,
             ownership: None,
+            looked_at: Time(0),
             slot,
             was_opened: false,
             blocks: 0,
@@ -188,11 +192,13 @@ impl Drive {
             recovered = recovery.poll_done();
             if let Some(identity) = recovery.drive() {
                 config.claims.claim(&self.claimant, identity);
-                let me = Owner::new(config.id.server, config.address.ip());
-                let ownership = self.ownership.get_or_insert(Ownership::new(me, shared.now));
+                let me = Owner::new(config.id.server, config.address.ip(), config.place);
+                let was_new_at = recovery.is_new().then_some(self.looked_at);
+                let ownership =
+                    self.ownership.get_or_insert(Ownership::new(me, was_new_at, shared.now));
                 if ownership.take_change_of_hands() {
                     self.late.clear();
-                    self.stage = recover(shared, config, self.blocks, self.sync_method);
+                    self.stage = self.recover_again(shared, config);
                     return true;
                 }
             }
@@ -226,12 +232,12 @@ impl Drive {
                 if !self.has_turn {
                     return false;
                 }
-                self.stage = recover(shared, config, self.blocks, self.sync_method);
+                self.stage = self.recover_again(shared, config);
                 return true;
             }
             (Stage::Formatting(format), None) => match format.poll_done() {
                 None => return false,
-                Some(Ok(())) => Ok(recover(shared, config, self.blocks, self.sync_method)),
+                Some(Ok(())) => Ok(self.recover_again(shared, config)),
                 Some(Err(error)) => Err(error.to_string()),
             },
             (Stage::Open(open), None) => match (open.advance(shared), open.displaced_by) {
@@ -252,6 +258,11 @@ impl Drive {
         }
         shared.post.has_news = true;
         true
+    }
+
+    fn recover_again(&mut self, shared: &mut Shared, config: &Config) -> Stage {
+        self.looked_at = shared.now;
+        recover(shared, config, self.blocks, self.sync_method)
     }
 
     fn fail(&mut self, shared: &mut Shared, reason: String) {

@@ -8,7 +8,9 @@
 //! Invariant: a store's requests go to the drive only under a lease, and so never beside those of a
 //! server that has claimed it.
 //!
-//! A drive without a mark is taken without that wait, by at most one server. Each *knocks*, by writing
+//! A mark that is missing or ruined may have been anybody's. It gives no lease, and a newcomer waits.
+//!
+//! Only a new drive is taken without that wait, by at most one server. Each *knocks*, by writing
 //! its name to a second block, the door. It then looks for a mark again, writes its claim, and need not
 //! wait if the door still has its name. This is the fast path of Lamport's mutual exclusion.
 
@@ -30,15 +32,15 @@ const DOOR_ADDRESS: u64 = PROBE_ADDRESSES.start;
 /// Beyond any of a store's own tags.
 const TAG: u64 = u64::MAX;
 
-/// A server, on one machine. Two machines can be given one name by mistake, but each listens on an
-/// address of its own. On one machine, the exclusive open keeps a second process out.
+/// A server, where it listens. Only one process at a time can listen there, so a server that finds its
+/// own mark knows that the writer has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Owner(u64);
 
 impl Owner {
-    pub fn new(server: ServerId, address: IpAddr) -> Self {
-        let both = format!("{} {address}", server.0);
-        Self(ChecksumKey::new([0; 32]).of_bytes(both.as_bytes()).0)
+    pub fn new(server: ServerId, address: IpAddr, place: u64) -> Self {
+        let all = format!("{} {address} {place}", server.0);
+        Self(ChecksumKey::new([0; 32]).of_bytes(all.as_bytes()).0)
     }
 }
 
@@ -48,7 +50,7 @@ enum Mark {
     Claimed(Owner),
     /// It has waited.
     Held(Owner),
-    /// It found no mark, and waited for nobody.
+    /// It found the drive new, and waited for nobody.
     Taken(Owner),
 }
 
@@ -56,7 +58,7 @@ enum Mark {
 enum Step {
     Read,
     Write(Mark),
-    /// The owner writes a mark that it could not read. That mends a bad sector, and wipes out any
+    /// The owner writes a mark that it found ruined. That mends a bad sector, and wipes out any
     /// claim that it has missed before the claimant's wait is over.
     Rewrite,
     Knock,
@@ -86,17 +88,20 @@ pub struct Ownership {
     /// Likewise the one in flight, and when it was sent.
     sent: Option<(Step, Time)>,
     lease_ends: Option<Time>,
+    /// When the drive was last known never to have been opened.
+    was_new_at: Option<Time>,
     has_changed_hands: bool,
 }
 
 impl Ownership {
-    pub fn new(me: Owner, now: Time) -> Self {
+    pub fn new(me: Owner, was_new_at: Option<Time>, now: Time) -> Self {
         Self {
             me,
             phase: Phase::Arriving,
             next: Some((Step::Read, now)),
             sent: None,
             lease_ends: None,
+            was_new_at,
             has_changed_hands: false,
         }
     }
@@ -158,13 +163,26 @@ impl Ownership {
         };
         let is_ok = completion.result.is_ok();
         let mark = || Mark::decode(&completion.buffer).filter(|_| is_ok);
+        let is_blank = || is_ok && completion.buffer.iter().all(|&byte| byte == 0);
+        let is_new = || self.was_new_at.is_some_and(|at| now - at < LEASE) && is_blank();
+        let has_had_lease = self.lease_ends.is_some();
         // A failed write shows when the mark is read back.
         self.next = match (step, self.phase) {
-            // The fault may be in this server's path to the device, and hide another's claim.
-            (Step::Read, Phase::Owning) if !is_ok => Some(match self.has_lease(now) {
-                true => (Step::Rewrite, now),
-                false => (Step::Read, sent_at + RENEW_AFTER),
-            }),
+            // Rot, or a fault in this server's path to the device, may hide another's claim.
+            (Step::Read, Phase::Owning) if has_had_lease && mark().is_none() => {
+                Some(match self.has_lease(now) {
+                    true => (Step::Rewrite, now),
+                    false => (Step::Read, sent_at + RENEW_AFTER),
+                })
+            }
+            (Step::Read, Phase::Arriving) if is_new() => {
+                self.phase = Phase::Knocked;
+                Some((Step::Knock, now))
+            }
+            (Step::Read, Phase::Knocked) if is_new() => {
+                self.phase = Phase::Entering(sent_at);
+                Some((Step::Write(Mark::Claimed(self.me)), now))
+            }
             (Step::Read, _) => self.judge(mark(), sent_at, now),
             // It may have landed on the mark of a new owner, and would pass for proof that there was none.
             (Step::Rewrite, _)
@@ -208,18 +226,18 @@ impl Ownership {
         let me = self.me;
         let is_mine = [Some(Mark::Held(me)), Some(Mark::Taken(me))].contains(&mark);
         let (phase, write) = match (self.phase, mark) {
-            (Phase::Arriving, None) => {
-                self.phase = Phase::Knocked;
-                return Some((Step::Knock, now));
-            }
-            (Phase::Knocked, None) => (Phase::Entering(sent_at), Some(Mark::Claimed(me))),
-            // A block that has rotted must not cost the drive, and it holds no claim.
-            (Phase::Arriving | Phase::Knocked | Phase::Owning, _) if is_mine || mark.is_none() => {
+            (Phase::Arriving | Phase::Knocked | Phase::Owning, _) if is_mine => {
                 (self.phase, self.lease_ends) = (Phase::Owning, Some(sent_at + LEASE));
                 return Some((Step::Read, sent_at + RENEW_AFTER));
             }
-            (Phase::Arriving | Phase::Knocked, _) => {
-                tracing::info!("a drive was last used by another server; waiting for it to let go");
+            // A claim that has been ruined, or was never written, is made again.
+            (phase, _)
+                if matches!(phase, Phase::Arriving | Phase::Knocked)
+                    || is_mine
+                    || mark.is_none() =>
+            {
+                assert!(self.lease_ends.is_none(), "a drive that is in use is not claimed again");
+                tracing::info!("a drive may be another server's; waiting 10 s for it to let go");
                 (Phase::Claiming, Some(Mark::Claimed(me)))
             }
             (Phase::Claiming, Some(Mark::Claimed(claimant))) if claimant == me => {

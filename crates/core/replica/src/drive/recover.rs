@@ -7,9 +7,11 @@ use holdfast_block::DriveId;
 use holdfast_drive::blocking::Machine;
 use holdfast_store::{OpenError, Recovery, Store};
 
-/// The first two methods are those of [`Recovery`].
+/// The first three methods are those of [`Recovery`].
 pub trait Recover: Machine<Output = Result<Store, OpenError>> + Send {
     fn drive(&self) -> Option<DriveId>;
+
+    fn is_new(&self) -> bool;
 
     fn is_replaying(&self) -> bool;
 
@@ -25,6 +27,10 @@ pub fn recover_in_place(recovery: Recovery) -> Box<dyn Recover> {
 impl Recover for Recovery {
     fn drive(&self) -> Option<DriveId> {
         self.drive()
+    }
+
+    fn is_new(&self) -> bool {
+        self.is_new()
     }
 
     fn is_replaying(&self) -> bool {

@@ -31,6 +31,15 @@ fn formatted(id: u64) -> SimDrive {
     drive
 }
 
+/// It bears the mark of [`new_shard`], which will not wait for it whatever is written to its store.
+fn marked() -> SimDrive {
+    let (mut shard, mut drives) = (new_shard(), [formatted(1)]);
+    shard.add_drive("new".into(), BLOCKS, Default::default());
+    run(&mut shard, &mut drives, &mut Time(0));
+    let [drive] = drives;
+    drive
+}
+
 fn run(shard: &mut Shard, drives: &mut [SimDrive], now: &mut Time) {
     loop {
         shard.advance(*now);
@@ -60,15 +69,16 @@ fn shard_of(claims: &Claims, index: u16) -> Shard {
 }
 
 fn shard_on(server: &str, claims: &Claims, index: u16) -> Shard {
-    shard_at(server, [127, 0, 0, 1], claims, index)
+    shard_at(server, [127, 0, 0, 1], 0, claims, index)
 }
 
-fn shard_at(server: &str, ip: [u8; 4], claims: &Claims, index: u16) -> Shard {
+fn shard_at(server: &str, ip: [u8; 4], place: u64, claims: &Claims, index: u16) -> Shard {
     let config = Config {
         id: ShardId { server: ServerId::named(server), index },
         server: server.into(),
         rack: "rack".into(),
         address: (ip, 7400).into(),
+        place,
         cluster: CLUSTER,
         key: key(),
         permits: PermitKey::new([7; 32]),

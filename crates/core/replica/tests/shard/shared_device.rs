@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use holdfast_block::Time;
+use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_drive::sim::{Faults, SimConfig, SimDrive};
-use holdfast_drive::{Drive, Operation, Request, blocking};
+use holdfast_drive::{Buffer, Drive, Operation, Request, blocking};
 use holdfast_replica::{Bay, Claims, Shard};
 use holdfast_store::{OWNER_ADDRESS, PROBE_ADDRESSES};
 use holdfast_wire::Node;
@@ -17,6 +17,16 @@ use crate::{BLOCKS, formatted, shard_at, shard_on};
 const TURN: Duration = Duration::from_millis(20);
 const TURNS_A_SECOND: usize = 50;
 const BOTH: [usize; 2] = [0, 1];
+const RUINS: [fn(&mut SimDrive); 3] =
+    [|it| it.make_unreadable(OWNER_ADDRESS), |it| fill_mark(it, 0x5a), |it| fill_mark(it, 0)];
+
+fn fill_mark(device: &mut SimDrive, byte: u8) {
+    let mut buffer = Buffer::zeroed(1);
+    buffer.copy_from_slice(&[byte; BLOCK_BYTES]);
+    let operation = Operation::Write { block: OWNER_ADDRESS, buffer, fua: false };
+    device.submit(Time(0), Request { tag: 0, operation });
+    blocking::wait(device, &mut Time(0)).unwrap().result.unwrap();
+}
 
 struct Rig {
     now: Time,
@@ -54,6 +64,31 @@ impl Rig {
         rig.run(&[0], 3 * TURNS_A_SECOND);
         assert_eq!(rig.open(), [true, false]);
         rig
+    }
+
+    /// Both have seen that the drive is new. The first has opened it, and its mark is then zeroed.
+    fn zeroed_as_both_start() -> Self {
+        let mut rig = Self::new(formatted(1));
+        loop {
+            rig.now = rig.now + TURN;
+            let Some(request) = rig.next_request(1) else { continue };
+            if matches!(request.operation, Operation::Read { block: OWNER_ADDRESS, .. }) {
+                rig.run(&[0], 3 * TURNS_A_SECOND / 2);
+                assert!(rig.open()[0]);
+                fill_mark(&mut rig.device, 0);
+                rig.carry_out(1, request);
+                rig.run(&[1], TURNS_A_SECOND);
+                return rig;
+            }
+            rig.carry_out(1, request);
+        }
+    }
+
+    fn run_and_keep_apart(&mut self, seconds: usize) {
+        for _ in 0..seconds * TURNS_A_SECOND {
+            self.run(&BOTH, 1);
+            assert_ne!(self.open(), [true; 2], "both servers have the device open");
+        }
     }
 
     /// In each turn, each of these servers has one request carried out. The other is paused.
@@ -223,9 +258,7 @@ fn a_server_that_cannot_reach_its_device_loses_its_lease() {
 /// It has not waited, so both have written. Neither's idea of the drive can be trusted.
 #[test]
 fn a_server_that_finds_no_mark_on_a_device_in_use_is_stopped_with_its_owner() {
-    let mut rig = Rig::in_use();
-    rig.device.make_unreadable(OWNER_ADDRESS);
-    rig.run(&[1], TURNS_A_SECOND);
+    let mut rig = Rig::zeroed_as_both_start();
     rig.run(&BOTH, 3 * TURNS_A_SECOND);
     assert!(rig.is_ousted(0) && rig.is_ousted(1));
 }
@@ -302,7 +335,7 @@ fn an_owner_that_cannot_read_its_mark_lets_no_claim_pass() {
 #[test]
 fn a_server_waits_for_its_namesake_on_another_machine() {
     let mut rig = Rig::in_use();
-    rig.servers[1] = shard_at("a", [127, 0, 0, 2], &Claims::default(), 1);
+    rig.servers[1] = shard_at("a", [127, 0, 0, 2], 0, &Claims::default(), 1);
     rig.servers[1].add_drive("shared".into(), BLOCKS, Default::default());
     for _ in 0..30 * TURNS_A_SECOND {
         rig.run(&BOTH, 1);
@@ -311,15 +344,14 @@ fn a_server_waits_for_its_namesake_on_another_machine() {
     assert!(rig.is_ousted(0) && rig.open() == [false, true]);
 }
 
-/// To the second, the mark looks like its own from before a restart.
+/// Only its place tells the second that the mark is not its own from before a restart.
 #[test]
-#[should_panic(expected = "both servers have the device open")]
-fn known_bug_two_servers_under_one_name_and_address_both_keep_a_device() {
+fn two_servers_under_one_name_and_address_never_both_keep_a_device() {
     let mut rig = Rig::in_use();
-    rig.servers[1] = shard_on("a", &Claims::default(), 1);
+    rig.servers[1] = shard_at("a", [127, 0, 0, 1], 1, &Claims::default(), 1);
     rig.servers[1].add_drive("shared".into(), BLOCKS, Default::default());
-    rig.run(&BOTH, 30 * TURNS_A_SECOND);
-    assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+    rig.run_and_keep_apart(30);
+    assert!(rig.is_ousted(0) && rig.open() == [false, true]);
 }
 
 /// Each is paused at each point of its start, and the one that began first may then be restarted.
@@ -358,12 +390,93 @@ fn known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another() {
     }
 }
 
-/// It comes before the owner has mended the mark. Both stop at the owner's next reading.
+/// It comes before the owner has mended the mark, or the owner is paused.
+#[test]
+fn a_server_that_finds_the_mark_ruined_waits_for_a_device_in_use() {
+    for (ruin, after) in RUINS.into_iter().flat_map(|it| (0..60).map(move |n| (it, n))) {
+        for pause in [0, 1, 4, 6] {
+            let mut rig = Rig::in_use();
+            rig.run(&[0], after);
+            ruin(&mut rig.device);
+            rig.run(&[1], pause * TURNS_A_SECOND);
+            rig.run_and_keep_apart(15);
+            assert!(rig.open().contains(&true), "neither has the device");
+            assert!(rig.writers == [0] || rig.writers == [0, 1]);
+        }
+    }
+}
+
+/// It has seen that the drive is new, and the other then opens it.
+#[test]
+fn a_server_that_was_paused_does_not_take_a_device_for_new() {
+    for (ruin, pause) in RUINS.into_iter().flat_map(|it| (1..30).map(move |n| (it, n))) {
+        let mut rig = Rig::new(formatted(1));
+        rig.run(&[1], pause);
+        rig.run(&[0], 15 * TURNS_A_SECOND);
+        rig.writers.clear();
+        ruin(&mut rig.device);
+        rig.run(&[1], 4 * TURNS_A_SECOND);
+        assert!(rig.writers.is_empty(), "paused after {pause}");
+    }
+}
+
+/// The mark that is ruined is the new owner's. The former is paused at each point of a start.
+#[test]
+fn a_ruined_mark_does_not_renew_a_lease_that_has_run_out() {
+    for (ruin, pause) in RUINS.into_iter().flat_map(|it| (1..30).map(move |n| (it, n))) {
+        let mut rig = Rig::in_use();
+        rig.servers[0] = started(0);
+        rig.run(&[0], pause);
+        rig.run(&[1], 15 * TURNS_A_SECOND);
+        rig.writers.clear();
+        ruin(&mut rig.device);
+        rig.run(&[0], TURNS_A_SECOND);
+        rig.run(&BOTH, 3 * TURNS_A_SECOND);
+        assert!(!rig.writers.contains(&0), "paused after {pause}");
+        assert_ne!(rig.open(), [true; 2], "both servers have the device open");
+    }
+}
+
+/// The mark is ruined at each point of a claim, and then while the drive is open.
+#[test]
+fn a_ruined_mark_costs_a_lone_server_only_time() {
+    let points = || (0..20).chain(10 * TURNS_A_SECOND..10 * TURNS_A_SECOND + 40);
+    for (ruin, after) in RUINS.into_iter().flat_map(|it| points().map(move |n| (it, n))) {
+        let mut rig = Rig::in_use();
+        rig.run(&[1], after);
+        ruin(&mut rig.device);
+        rig.run(&[1], 22 * TURNS_A_SECOND);
+        assert!(rig.open()[1], "ruined after {after}");
+        rig.servers[1] = started(1);
+        rig.run(&[1], TURNS_A_SECOND);
+        assert!(rig.open()[1], "the mark was not mended");
+    }
+}
+
+/// Its claim is never written, so it finds its own mark when it has waited.
+#[test]
+fn a_server_that_is_unplugged_as_it_reads_its_mark_gets_its_device_back() {
+    let mut rig = Rig::in_use();
+    rig.servers[0] = started(0);
+    loop {
+        let request = rig.next_request(0).unwrap();
+        let reads_mark = matches!(request.operation, Operation::Read { block: OWNER_ADDRESS, .. });
+        rig.unplugged = reads_mark.then_some(0);
+        rig.carry_out(0, request);
+        if reads_mark {
+            break;
+        }
+    }
+    rig.run(&[0], TURNS_A_SECOND);
+    rig.unplugged = None;
+    rig.run(&[0], 22 * TURNS_A_SECOND);
+    assert!(rig.open()[0]);
+}
+
+/// To the second, the device looks just as if the first had never come.
 #[test]
 #[should_panic(expected = "both servers have the device open")]
-fn known_bug_a_server_that_finds_the_mark_ruined_opens_a_device_in_use() {
-    let mut rig = Rig::in_use();
-    rig.device.make_unreadable(OWNER_ADDRESS);
-    rig.run(&[1], TURNS_A_SECOND);
+fn known_bug_a_server_that_found_a_device_blank_takes_it_if_the_first_mark_is_zeroed() {
+    let rig = Rig::zeroed_as_both_start();
     assert_ne!(rig.open(), [true; 2], "both servers have the device open");
 }

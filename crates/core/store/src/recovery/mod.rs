@@ -84,6 +84,7 @@ pub struct Recovery {
     reads: VecDeque<Option<Fetched>>,
     first_read: u64,
     drive: Option<DriveId>,
+    is_new: bool,
     stage: Stage,
 }
 
@@ -103,6 +104,7 @@ impl Recovery {
             reads: VecDeque::new(),
             first_read: 0,
             drive: None,
+            is_new: false,
             stage: Stage::Flush,
         }
     }
@@ -154,6 +156,11 @@ impl Recovery {
         self.drive
     }
 
+    /// Whether the store has never been opened. It is known when the drive is.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
     /// Whether it has reached the journal, and has yet to finish.
     pub fn is_replaying(&self) -> bool {
         matches!(self.stage, Stage::Journal(_) | Stage::Commit { .. })
@@ -175,6 +182,7 @@ impl Recovery {
                 Need::Nothing(Newest { superblock, doubt, ruined }) => {
                     (self.doubt, self.ruined) = (doubt, ruined);
                     self.drive = Some(superblock.identity.drive);
+                    self.is_new = superblock.sessions.is_empty();
                     self.key = superblock.identity.key.clone();
                     Stage::Pages(Box::new(PageLoader::new(superblock)))
                 }

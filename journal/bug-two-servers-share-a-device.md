@@ -34,19 +34,19 @@ starts 10 s late. A drive that takes over 5 s for every read serves nothing.
 
 ## Other ways to share a device
 
-These are what is left of the fixes below.
+These are what is left of the fixes below, and of [two later ones](bug-mark-is-not-proved-ones-own.md).
 
 | Test | Why it happens | What a fix needs |
 |---|---|---|
-| `known_bug_two_servers_under_one_name_and_address_both_keep_a_device` | The mark names a server and its IP address, and both are the same. | A mark that names the process. Every restart would then wait 10 s, unless the owner could be shown to have ended. |
 | `known_bug_a_server_that_found_a_device_blank_formats_it_beneath_another` | A drive gets its mark only after its format. | A lease before the format. We built that, and it [failed](#two-servers-that-find-no-mark). |
-| `known_bug_a_server_that_finds_the_mark_ruined_opens_a_device_in_use` | A mark that has rotted or cannot be read counts as none, and the owner does not watch the door. | A wait of 10 s whenever a drive that has been used has no mark. We have not built that. |
+| `known_bug_a_server_that_found_a_device_blank_takes_it_if_the_first_mark_is_zeroed` | The second server saw less than 5 s ago that the drive was new, and finds no trace of the first. Both stop at the first one's next reading. | A wait of 10 s for every new drive. |
 
 ## Two servers under one name
 
 The mark held only the server's id, which comes from its name. So a second machine with that name took the mark for its own from before a restart, and both kept the device.
 Now the mark holds a hash of the id and of the IP address on which the server listens. The second machine claims the drive and waits, like any other server.
 `a_server_waits_for_its_namesake_on_another_machine` catches `mark-names-no-machine`. **The cost** is that a server whose IP address has changed starts 10 s late, once.
+That left two machines with one address as well, which [the boot id now tells apart](bug-mark-is-not-proved-ones-own.md).
 
 ## Two servers that find no mark
 

@@ -707,6 +707,40 @@ fn a_limping_copy_is_waited_for_until_a_witness_can_take_its_place_or_it_is_stuc
     assert_eq!(proposal_beside_a_slow_copy(2000, true), Some(vec![A, B]));
 }
 
+/// `C` is on probation and not counted. Gives what is proposed once each drive has answered a poll.
+fn proposal_without_a_witness(
+    change: impl Fn(&mut Rig),
+    standby_rests: bool,
+) -> Option<Vec<DriveId>> {
+    let mut rig = Rig::new(&[A, B]);
+    let record = &mut rig.it.route.record;
+    (record.on_probation, record.excused) = (Some(C), vec![C]);
+    rig.hear(C, |ack| ack.ready = true);
+    change(&mut rig);
+    let mut roster = Roster::new(&rig.it.cx());
+    for _ in 0..3 {
+        roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+        for (drive, body) in rig.it.sent() {
+            let Body::Poll { nonce, .. } = body else { continue };
+            let resting = drive == W && standby_rests;
+            let info = ReplicaInfo { resting, caught_up_in: EPOCH, ..Default::default() };
+            let answer = Answer { drive, incarnation: None, info };
+            roster.handle_answer(&mut rig.it.cx(), &mut rig.sequencer, nonce, answer);
+        }
+    }
+    rig.it.proposed().map(|(counted, witnesses)| [counted, witnesses].concat())
+}
+
+#[test]
+fn a_group_that_has_no_witness_calls_its_limping_copy_back_once_that_has_caught_up() {
+    assert_eq!(proposal_without_a_witness(|_| (), true), Some(vec![A, B, C]));
+    assert_eq!(proposal_without_a_witness(|_| (), false), Some(vec![A, B, W]));
+    let dismiss = |rig: &mut Rig| _ = rig.sequencer.dismiss(C);
+    assert_eq!(proposal_without_a_witness(dismiss, true), None);
+    let three_drives = |rig: &mut Rig| rig.it.route.record.standbys.clear();
+    assert_eq!(proposal_without_a_witness(three_drives, true), None);
+}
+
 /// `B` led the group, and has been replaced without being dropped. Managers have yet to say that it limps.
 #[test]
 fn a_copy_that_was_called_back_stays_until_managers_could_have_judged_the_other() {

@@ -63,10 +63,13 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
     let is_able = |drive, said: &ReplicaInfo| {
         // Nothing is served until a copy that has just been counted is activated. So it misses nothing
         // if the config changes again first, although the others may have been activated meanwhile.
+        // Nor has it missed anything in an epoch that they activated before then, but never wrote in.
         let counted_since = record.member(drive).and_then(|member| member.counted_since);
         let is_current = said.caught_up_in >= best.activated
-            || counted_since
-                .is_some_and(|since| said.caught_up_in.config.saturating_add(1) >= since);
+            || counted_since.is_some_and(|since| {
+                said.caught_up_in.config.saturating_add(1) >= since
+                    || said.caught_up_in >= best.head.epoch
+            });
         let has_caught_up = is_current && said.caught_up_in >= record_start(record);
         voters.contains(&drive) || (has_caught_up && record.member(drive).is_some())
     };
@@ -280,13 +283,15 @@ mod tests {
     fn a_copy_that_was_just_counted_is_kept_if_the_config_changes_before_it_is_activated() {
         let mut record = GroupRecord { config: 5, ..record(&[A, B]) };
         record.members[2].counted_since = Some(4);
-        let activated = ReplicaInfo { activated: Epoch { config: 4, round: 1 }, ..at(5) };
-        let verdict = |config| {
-            let joiner = ReplicaInfo { caught_up_in: Epoch { config, round: 1 }, ..at(5) };
-            judge(&record, &[(A, &activated), (B, &activated), (C, &joiner)])
+        let epoch = |config| Epoch { config, round: 1 };
+        let verdict = |caught_up_in, written_in| {
+            let voter = ReplicaInfo { activated: epoch(4), head: epoch(written_in).at(5), ..at(5) };
+            let joiner = ReplicaInfo { caught_up_in: epoch(caught_up_in), ..at(5) };
+            judge(&record, &[(A, &voter), (B, &voter), (C, &joiner)])
         };
-        assert_eq!(verdict(3), Verdict::Proceed { authority: A });
-        assert_eq!(verdict(2), Verdict::Recount { counted: vec![A, B] });
+        assert_eq!(verdict(3, 3), Verdict::Proceed { authority: A });
+        assert_eq!(verdict(2, 2), Verdict::Proceed { authority: A }, "nothing was written since");
+        assert_eq!(verdict(2, 3), Verdict::Recount { counted: vec![A, B] });
     }
 
     #[test]

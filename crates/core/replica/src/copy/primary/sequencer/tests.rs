@@ -707,27 +707,23 @@ fn a_limping_copy_is_waited_for_until_a_witness_can_take_its_place_or_it_is_stuc
     assert_eq!(proposal_beside_a_slow_copy(2000, true), Some(vec![A, B]));
 }
 
-/// `C` is on probation and not counted. Gives what is proposed once each drive has answered a poll.
-fn proposal_without_a_witness(
-    change: impl Fn(&mut Rig),
-    standby_rests: bool,
-) -> Option<Vec<DriveId>> {
+/// `C` is on probation and not counted. It has caught up by the time that `W` has answered a poll.
+fn proposal_without_a_witness(change: fn(&mut Rig), standby_rests: bool) -> Option<Vec<DriveId>> {
     let mut rig = Rig::new(&[A, B]);
     let record = &mut rig.it.route.record;
     (record.on_probation, record.excused) = (Some(C), vec![C]);
+    rig.hear(C, |ack| ack.ready = false);
+    let mut roster = Roster::new(&rig.it.cx());
+    roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+    for (drive, body) in rig.it.sent() {
+        let Body::Poll { nonce, .. } = body else { continue };
+        let info = ReplicaInfo { resting: drive == W && standby_rests, ..Default::default() };
+        let answer = Answer { drive, incarnation: None, info };
+        roster.handle_answer(&mut rig.it.cx(), &mut rig.sequencer, nonce, answer);
+    }
     rig.hear(C, |ack| ack.ready = true);
     change(&mut rig);
-    let mut roster = Roster::new(&rig.it.cx());
-    for _ in 0..3 {
-        roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
-        for (drive, body) in rig.it.sent() {
-            let Body::Poll { nonce, .. } = body else { continue };
-            let resting = drive == W && standby_rests;
-            let info = ReplicaInfo { resting, caught_up_in: EPOCH, ..Default::default() };
-            let answer = Answer { drive, incarnation: None, info };
-            roster.handle_answer(&mut rig.it.cx(), &mut rig.sequencer, nonce, answer);
-        }
-    }
+    roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
     rig.it.proposed().map(|(counted, witnesses)| [counted, witnesses].concat())
 }
 
@@ -735,10 +731,10 @@ fn proposal_without_a_witness(
 fn a_group_that_has_no_witness_calls_its_limping_copy_back_once_that_has_caught_up() {
     assert_eq!(proposal_without_a_witness(|_| (), true), Some(vec![A, B, C]));
     assert_eq!(proposal_without_a_witness(|_| (), false), Some(vec![A, B, W]));
-    let dismiss = |rig: &mut Rig| _ = rig.sequencer.dismiss(C);
-    assert_eq!(proposal_without_a_witness(dismiss, true), None);
-    let three_drives = |rig: &mut Rig| rig.it.route.record.standbys.clear();
-    assert_eq!(proposal_without_a_witness(three_drives, true), None);
+    let is_behind = |rig: &mut Rig| rig.hear(C, |ack| ack.ready = false);
+    assert_eq!(proposal_without_a_witness(is_behind, true), None);
+    let has_three_drives = |rig: &mut Rig| rig.it.route.record.standbys.clear();
+    assert_eq!(proposal_without_a_witness(has_three_drives, true), None);
 }
 
 /// `B` led the group, and has been replaced without being dropped. Managers have yet to say that it limps.
@@ -768,6 +764,51 @@ fn a_copy_that_was_called_back_stays_until_managers_could_have_judged_the_other(
     let (tenths, proposed) = waited.expect("it is counted for ever");
     assert!((64..80).contains(&tenths), "the change was undone after {tenths} tenths of a second");
     assert_eq!(proposed, (vec![A, B], vec![W]));
+}
+
+/// Every drive answers at once for a tenth of a second. Gives what is proposed meanwhile.
+fn prompt_proposal(rig: &mut Rig) -> Option<(Vec<DriveId>, Vec<DriveId>)> {
+    let mut roster = Roster::new(&rig.it.cx());
+    (0..10).find_map(|_| {
+        rig.it.pass(Duration::from_millis(10));
+        roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+        let last = rig.sequencer.last;
+        [A, B, C].into_iter().for_each(|drive| _ = rig.ack(drive, last, last));
+        for (drive, body) in rig.it.sent() {
+            let Body::Poll { nonce, .. } = body else { continue };
+            let answer = Answer { drive, incarnation: None, info: ReplicaInfo::default() };
+            roster.handle_answer(&mut rig.it.cx(), &mut rig.sequencer, nonce, answer);
+        }
+        rig.it.proposed()
+    })
+}
+
+/// `B` was called back from its probation, and `C` was then dropped for being late. That has emptied
+/// its thin link, so it catches up at once. Its drive does not rest after a first drop.
+#[test]
+#[should_panic(expected = "counted again before managers could have judged it")]
+fn known_bug_a_thin_link_beside_a_probation_is_counted_again_before_it_is_convicted() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.it.route.record = record(&[A, B], &[W]);
+    rig.it.route.record.members[1].counted_since = Some(rig.it.route.record.config);
+    rig.it.shared.timings.note_overdue(rig.it.shared.now, C);
+    rig.hear(C, |ack| ack.ready = true);
+    let is_counted = prompt_proposal(&mut rig).is_some_and(|(counted, _)| counted.contains(&C));
+    assert!(!is_counted, "counted again before managers could have judged it");
+}
+
+/// `C` has been called back, and a second takeover changes the record once more.
+#[test]
+#[should_panic(expected = "dropped again before managers could have judged the other")]
+fn known_bug_a_thin_link_beside_a_probation_has_the_wrong_copy_dropped_again() {
+    let mut rig = Rig::new(&[A, B, C]);
+    let record = &mut rig.it.route.record;
+    (record.on_probation, record.excused) = (Some(C), vec![C]);
+    record.members[2].counted_since = Some(record.config);
+    assert_eq!(prompt_proposal(&mut rig), None);
+    rig.it.route.record.config += 1;
+    let is_dropped = prompt_proposal(&mut rig).is_some_and(|(counted, _)| !counted.contains(&C));
+    assert!(!is_dropped, "dropped again before managers could have judged the other");
 }
 
 /// `C` takes `millis` over one write, while the roster ticks. Gives what managers are told of it.

@@ -36,7 +36,34 @@ witness always takes the extra round.
 
 ## Beside a limping copy
 
-**This is still open.** It was found after the last fix, by seed 45001 of `cut-offs-in-turn`, and no fix has been tried. A group had left out a limping copy, which was running. Its witness hung, and so did the cluster's other two
-drives, so there was nobody to offer. The group dropped the witness, and did not count the limping copy again, as it does when a counted copy fails. After the cut, one dead server then needed `trust-survivor`. No saved write is at stake.
+**How it showed.** The outside check found this with seed 45001 of `cut-offs-in-turn`. A group had left out a limping copy, which was running. Its witness hung, and so did the cluster's other two
+drives, so there was nobody to offer. After the cut, one dead server needed `trust-survivor`. No saved write was at stake.
 
-The story `standbys-hang-beside-a-limp` failed in 3 runs of 3, and in 1 of 1 before the fix above. Without the limp it failed in 0 of 3. A fix would call such a copy back before the group goes on without a witness.
+**The cause.** A copy on probation was called back only when a counted copy failed. When the witness failed, the group went on from two drives.
+
+**The fix.** A group that can get no witness counts that copy again, in the very change that drops the last one. If the copy has not caught up by then, it is counted as soon as it has, however slowly it writes.
+It is left out again once a standby is fit. Any member may be counted at any time, since it has no vote until it has been activated, so no rule that protects data has changed.
+
+Such a copy is still dropped if it holds up one write for 1.8 s. That now earns it a rest like any other drop, or it would be called back and dropped without a pause.
+
+**The attempt that failed.** At first the copy had to have caught up in the last epoch that was activated, and a serving group waited for its standbys' answers before it counted it. The story failed in 1 run of 3.
+The group had tried its other standby first, and had activated that epoch before it found that drive hung too. The copy had missed no write, but passed for being behind, and the power went before it was counted.
+Now it need only have caught up in the last epoch that has a write. The same test keeps it counted in the next peering, which also ends [one cause of churn](bug-thin-link-is-waited-for.md#what-is-left).
+
+We did not make the limping copy the witness, although that would need no catch-up. A witness takes unsaved writes, and this drive may be the last to have the blocks beneath them.
+
+**The cost.** Guests wait for the limping copy until a standby is fit, and for at least 6.4 s. Such a group is not offered further standbys at once, but gets them when managers replace the silent ones.
+A copy that gets stuck again and again costs a pause of 1.8 s after each rest, which grows to 14 s. No format changed.
+
+**What is left.** While the limping copy is behind, stuck or resting, it is no better than a drive that is away. The group then goes on from two drives, as above.
+
+**Tests.** The story `standbys-hang-beside-a-limp` failed in 4 runs of 4 before, and in STORYRESULT after.
+
+| Scripted test | Planted bug |
+|---|---|
+| `a_copy_on_probation_is_counted_in_the_change_that_drops_the_last_witness` | `witness-goes-and-the-limper-stays-out` |
+| `a_group_that_has_no_witness_calls_its_limping_copy_back_once_that_has_caught_up` | `limper-stays-out-beside-no-witness` |
+| `a_copy_on_probation_is_at_fault_only_if_it_goes_without_the_witness_that_it_should_have` | `stuck-limper-never-rests` |
+| `a_copy_that_was_just_counted_is_kept_if_the_config_changes_before_it_is_activated` | `unwritten-epoch-drops-a-copy` |
+
+The last used to expect that a copy is dropped if it missed an epoch in which nothing was written. It now expects that only if something was.

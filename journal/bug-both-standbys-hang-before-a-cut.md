@@ -57,7 +57,7 @@ A copy that gets stuck again and again costs a pause of 1.8 s after each rest, w
 
 **What is left.** While the limping copy is behind, stuck or resting, it is no better than a drive that is away. The group then goes on from two drives, as above.
 
-**Tests.** The story `standbys-hang-beside-a-limp` failed in 4 runs of 4 before, and in STORYRESULT after.
+**Tests.** The story `standbys-hang-beside-a-limp` failed in 4 runs of 4 before, and in 0 of 8 after.
 
 | Scripted test | Planted bug |
 |---|---|

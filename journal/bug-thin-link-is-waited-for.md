@@ -86,15 +86,15 @@ It costs such a group one handover.
 ## What is left
 
 **This is still open.** A group that has both a copy on probation and one behind a thin link can change its members four times before the link is convicted. Two would do, and the story allows three.
-Each change is a pause for guests. No data is at risk. Seed 1366 no longer shows it, so we ran the 150 seeds of that plot from 1006 to 2794. Eight failed, and the seven that we traced did so in three ways.
+Each change is a pause for guests. No data is at risk. Seed 1366 no longer shows it, so we ran the 150 seeds of that plot from 1006 to 2794. Eight failed, in three ways.
 
 | Seeds | What happened | Test |
 |---|---|---|
 | 1138, 1690, 1990, 2458 | The copy on probation was called back, and dropped at once as if it were behind. In 1690, the one that we followed in full, it had only missed an epoch without writes. | That is [fixed](bug-both-standbys-hang-before-a-cut.md#beside-a-limping-copy). |
 | 2122, and earlier 1366 | The copy behind the thin link is dropped for being late. That empties the link, so it catches up, is counted, and is dropped again. | `known_bug_a_thin_link_beside_a_probation_is_counted_again_before_it_is_convicted` |
-| 1390, 1738 | A second takeover changes the record, which ends the 6.4 s for which the copy that was called back stays. | `known_bug_a_thin_link_beside_a_probation_has_the_wrong_copy_dropped_again` |
+| 1390, 1738, 2614 | The record changes again, as by a second takeover. That ends the 6.4 s for which the copy that was called back stays. | `known_bug_a_thin_link_beside_a_probation_has_the_wrong_copy_dropped_again` |
 
-SEEDRESULT
+With that fix the four seeds of the first row pass, and the other four fail as before. We did not run all 150 again.
 
 We built no fix for the other two. A rest after the first drop would keep every group on two copies for 3.6 s after any hiccup, and would not ensure a conviction, since a link that has emptied gives little evidence.
 And the record cannot tell a copy that was called back two configs ago from one that returned and was then convicted, so holding both would make guests wait longer for real limpers.

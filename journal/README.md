@@ -304,9 +304,14 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [The block beneath a witness's cut-off write died with the counted copies](bug-block-beneath-a-witnesss-write.md)
 - [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
 - [A repair took an older block from another history](bug-another-history-proves-a-block.md)
+- [Block status with many bitmaps made a gateway take gigabytes](bug-bitmaps-swell-a-gateway.md)
+- [The libvirt hook failed for a snapshot with a long name](bug-hook-long-snapshot-name.md)
+- [A visitor's reads ignored the volume's limit, and the owner's guest paid](bug-limit-at-visitor.md)
+- [A deleted snapshot's URI read the next snapshot of that name](bug-old-uri-reads-another-snapshot.md)
 - [A drive whose read errors pass is erased with the last copy](bug-read-errors-pass-too-late.md)
 - [A merge or a flattening turned a read error into lost data](bug-merge-makes-read-errors-final.md)
 - [Status said to overwrite a block whose read errors had passed](bug-status-keeps-a-passed-read-error.md)
+- [A deposed QEMU aborted when it redialled into a smaller volume](bug-smaller-namesake-aborts-qemu.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
@@ -318,6 +323,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Two dead servers of six stopped all writes](bug-two-of-six-servers-stop-all-writes.md)
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
+- [A server took a namesake's mark, or a ruined one, for its own](bug-mark-is-not-proved-ones-own.md)
 - [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
 - [A command that a rebuild could undo did not say so](bug-unsaved-command-does-not-say-so.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use holdfast_campaign::shell::Running;
@@ -17,6 +17,7 @@ use crate::support::{
 };
 
 const AT: usize = 3 * BLOCK;
+const PAUSED: &str = "a drive has, but fails to read";
 
 /// One block of a volume has rotted on two drives. The third has it, but fails to read it.
 struct Scene {
@@ -59,7 +60,7 @@ impl Scene {
 
     /// Then leaves time for the work to go on wrongly.
     fn await_pause(&self) -> Result<()> {
-        eventually("a pause", || Ok(self.says("a drive has, but fails to read")?.then_some(())))?;
+        eventually("a pause", || Ok(self.says(PAUSED)?.then_some(())))?;
         sleep(Duration::from_secs(3));
         Ok(())
     }
@@ -71,8 +72,10 @@ impl Scene {
     fn flatten_a_clone(&self) -> Result<(Client, Running)> {
         self.cluster.run("volume clone db@after copy")?;
         let clone = open(&self.cluster, "copy")?;
-        let flatten = Running::start(&mut self.cluster.command("volume flatten copy"))?;
-        self.await_pause()?;
+        let mut flatten = Running::start(&mut self.cluster.command("volume flatten copy"))?;
+        eventually("a pause", || Ok((flatten.has_ended()? || self.says(PAUSED)?).then_some(())))?;
+        sleep(Duration::from_secs(3));
+        assert!(!flatten.has_ended()?, "the flattening has not waited");
         Ok((clone, flatten))
     }
 }
@@ -152,7 +155,11 @@ fn status_forgets_read_errors_that_have_passed() -> Result<()> {
     assert!(scene.disk.read(AT as u64, BLOCK as u32).is_err());
     eventually("the warning", || Ok(scene.says("whose reads fail may have it")?.then_some(())))?;
     scene.let_errors_pass()?;
-    eventually("its end", || Ok(scene.cluster.status()?.lost_blocks.is_empty().then_some(())))?;
+    let passed = Instant::now();
+    eventually("its end", || {
+        assert!(passed.elapsed() < Duration::from_secs(60), "the block is not read again");
+        Ok(scene.cluster.status()?.lost_blocks.is_empty().then_some(()))
+    })?;
     scene.cluster.finish()
 }
 

@@ -78,7 +78,7 @@ is on A's host, or else when A ends and B's gateway asks first. If the guest now
 
 It is the same doubt. B might have had a running guest of its own all along, as when one saved state is restored twice, and C's write would then have made that one stale. Neither story has B send anything until its
 write. We could let the order in which B and C started decide, as it does between two visitors. That would admit the stale guest, so we keep the error. To avoid it, end a source before you start the next destination,
-as libvirt does. `known_bug_a_destination_that_has_the_volume_before_its_guest_is_refused` shows it.
+as libvirt does. That does not help if C's gateway restarts while it is taking the volume, as a tester showed with real QEMUs in 8 runs of 8. `known_bug_a_destination_that_has_the_volume_before_its_guest_is_refused` shows it.
 
 **An attempt that failed.** We built that all the same. A destination that lost the volume without having written became an arrival again, and was judged by its date. The known bug's test then passed, and three others failed, each with a stale
 guest let in. One of them is new: in `a_destination_that_has_had_the_volume_is_refused…` the guest has gone on from C to B and stays idle, and an operator continues C, which writes. B and C send the same requests in the same order as in the bug, since C's

@@ -13,3 +13,5 @@ Promise S9. A tester of the operator's tools and a tester of the clients each fo
 **What is as before.** An export cannot keep a guest from connecting after the copy has begun, as [the guide](../docs/operating/hypervisors.md) has always said. A snapshot is the safe thing to export.
 
 **The test** is `overtaken_commands::an_export_waits…`, and it catches the planted bug `silence-counts-as-no-clients`. Both testers' scripts were then kept, with either fault.
+
+**A tester of the fix** found a hole. A pending detach hides that the gateway has not reported, so an export went ahead in 6 runs of 6 (`export-while-detaching`). That state now counts as silence too, and the test covers it.

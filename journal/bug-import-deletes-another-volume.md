@@ -13,3 +13,5 @@ The import then went on and failed. To clean up, it took the new volume from its
 **The cost.** One more request for each change that those commands make.
 
 **The test** is `overtaken_commands::an_import_that_fails_spares…`, and it catches the planted bug `command-follows-the-name`. The other three commands have no test of this. Both testers' scripts were then kept.
+
+**A tester of the fix** ran four loops at once of imports, resizes, rollbacks, flattenings, exports and deletes. None of 624 commands went wrong.

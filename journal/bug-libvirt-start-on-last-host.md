@@ -12,3 +12,5 @@ copy of a running guest start there, although that copy could neither read nor w
 **The cost.** While the managers hang, a guest's start waits up to 4 s for each disk. A host that has only its own credential cannot invite itself, so there the start is now refused until an administrator has invited it.
 
 **The test** is `migration::the_hook_is_not_misled…`, and it catches the planted bug `hook-trusts-any-socket`. The tester's script was then kept in all four of its ways.
+
+**A tester of the fix** found no fault in six runs of the hook. On a host that is invited, the hook cannot tell a second copy from a guest that is arriving. It lets that start, as before, and the gateway refuses it.

@@ -8,7 +8,7 @@ Promise C1. A tester of the operator's tools found it. It needs no fault.
 
 **The fix.** They take the revision first, and a resize depends on the size.
 
-**The cost.** Of two such commands at once, one now fails and must be repeated.
+**The cost.** Of two such commands at once, one now fails and must be repeated. At first that also befell a size that was given outright, as a tester of the fix found. Such a command now asks anew.
 
 **Tests.** `overtaken_commands::of_two_changes_at_once…` on real processes, and `late_calls::a_resize_does_not_build…`, which catches the planted bug `resize-overlooks-the-size`. The tester's script then lost no update in 100 pairs of each kind.
 

@@ -233,6 +233,8 @@ impl LayerMerge {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub server: String,
+    /// How many that server has.
+    pub shards: u16,
     pub drives: Vec<DriveReport>,
 }
 

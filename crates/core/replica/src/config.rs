@@ -19,6 +19,8 @@ pub const LEASE_WAIT: Duration = Duration::from_millis(1500);
 pub struct Config {
     pub id: ShardId,
     pub server: String,
+    /// How many that server has.
+    pub shards: u16,
     pub rack: String,
     /// Where others reach this shard.
     pub address: SocketAddr,

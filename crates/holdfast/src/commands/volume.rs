@@ -199,10 +199,11 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             changed(client.flatten(&name, timeout)?, "Flattened")
         }
         Action::Resize { name, size } => {
-            let client = client.as_of_now()?;
-            let bytes = match size {
-                NewSize::Exactly(bytes) => bytes,
-                NewSize::LargerBy(bytes) => client.show(&name)?.size_bytes.saturating_add(bytes),
+            let (client, bytes) = match size {
+                NewSize::Exactly(bytes) => (client, bytes),
+                NewSize::LargerBy(bytes) => {
+                    (client.as_of_now()?, client.show(&name)?.size_bytes.saturating_add(bytes))
+                }
             };
             changed(client.resize(&name, bytes, timeout)?, "Resized")
         }

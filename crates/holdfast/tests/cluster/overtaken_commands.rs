@@ -75,6 +75,8 @@ fn an_export_waits_to_hear_whether_the_volume_is_in_use() -> Result<()> {
     await_volume(&cluster, "state", "unconfirmed")?;
     let export = format!("volume export disk {}/out.raw", cluster.dir().display());
     refused(&mut cluster.command(&format!("{export} --timeout 1s")), "may be in use")?;
+    refused(&mut cluster.command("volume detach disk --timeout 1s"), "has not let go")?;
+    refused(&mut cluster.command(&format!("{export} --timeout 1s")), "may be in use")?;
     let mut export = cluster.command(&export);
     scope(|scope| {
         let export = scope.spawn(|| refused(&mut export, "is in use"));
@@ -105,6 +107,8 @@ fn of_two_changes_at_once_each_that_succeeds_takes_effect() -> Result<()> {
         assert_eq!(!volume["limits"]["bytes_per_second"].is_null(), has_bandwidth);
         let mebibytes = 1 + usize::from(by_one) + 2 * usize::from(by_two);
         assert_eq!(volume["size_bytes"], mebibytes * MIB);
+        let (larger, _) = both(change("resize", "--size 8M"), change("resize", "--size 9M"));
+        assert!(larger, "a size that is given outright depends on no other");
     }
     cluster.finish()
 }

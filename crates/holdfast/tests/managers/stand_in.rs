@@ -259,7 +259,7 @@ impl StandIn {
             counters: DriveCounters::default(),
         };
         let drives = self.drives.iter().map(describe).collect();
-        Report { server: format!("server{}", self.number), drives }
+        Report { server: format!("server{}", self.number), shards: 1, drives }
     }
 
     fn send(&mut self, manager: ManagerId, message: Message) {

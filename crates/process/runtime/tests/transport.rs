@@ -66,7 +66,11 @@ fn ping(sent: u64) -> Message {
 }
 
 fn bulky(bytes: usize) -> Message {
-    Message::ToManager(ToManager::Report(Report { server: "x".repeat(bytes), drives: Vec::new() }))
+    Message::ToManager(ToManager::Report(Report {
+        server: "x".repeat(bytes),
+        shards: 1,
+        drives: Vec::new(),
+    }))
 }
 
 /// Steps both until each has seen as many things as wanted.

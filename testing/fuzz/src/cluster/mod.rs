@@ -98,6 +98,7 @@ impl Cluster {
                 recover: holdfast_replica::recover_in_place,
                 claims: Default::default(),
                 place: 0,
+                shards: 1,
                 entropy: u64::from(index) << 32,
             };
             let mut shard = Shard::new(now, config);

@@ -161,6 +161,7 @@ impl World {
                     recover: holdfast_replica::recover_in_place,
                     claims: Default::default(),
                     place: 0,
+                    shards: self.fleet.drives,
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

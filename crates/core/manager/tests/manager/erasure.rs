@@ -103,7 +103,12 @@ fn an_old_copy_is_not_given_up_because_another_drive_has_its_name() {
     (world.servers[0].up, world.servers[0].bays) = (true, vec![Bay::blank(DriveId(99)), late]);
     world.run(20);
     assert_eq!(world.load(drive), load, "it may yet appear in the other slot");
-    world.servers[0].bays[1] = Bay::blank(DriveId(98));
+    let late = world.servers[0].bays.remove(1);
+    world.servers[0].unheard_shards = 1;
+    world.run(20);
+    assert_eq!(world.load(drive), load, "that slot's shard is out of this manager's reach");
+    world.servers[0].unheard_shards = 0;
+    world.servers[0].bays.push(Bay::blank(late.drive));
     world.run_until_healthy(30);
     assert_eq!(world.load(drive), 0);
 }

@@ -14,6 +14,8 @@ pub struct Server {
     pub rack: String,
     pub up: bool,
     pub port: u16,
+    /// Besides the one that has all these bays.
+    pub unheard_shards: u16,
     pub bays: Vec<Bay>,
     pub routes: BTreeMap<GroupId, Route>,
     pub purges: BTreeSet<(GroupId, VolumeId)>,
@@ -136,6 +138,7 @@ impl Server {
             rack: format!("rack{rack}"),
             up: true,
             port: 1,
+            unheard_shards: 0,
             bays: (0..drives).map(|bay| Bay::blank(DriveId(number as u64 * 256 + bay))).collect(),
             routes: BTreeMap::new(),
             purges: BTreeSet::new(),
@@ -376,7 +379,7 @@ impl Server {
             counters: DriveCounters::default(),
         };
         let drives = self.bays.iter().enumerate().map(describe).collect();
-        Report { server: self.name.clone(), drives }
+        Report { server: self.name.clone(), shards: 1 + self.unheard_shards, drives }
     }
 }
 

@@ -79,6 +79,7 @@ fn shard_at(server: &str, ip: [u8; 4], place: u64, claims: &Claims, index: u16) 
         rack: "rack".into(),
         address: (ip, 7400).into(),
         place,
+        shards: 1,
         cluster: CLUSTER,
         key: key(),
         permits: PermitKey::new([7; 32]),

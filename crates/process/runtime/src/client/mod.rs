@@ -265,7 +265,9 @@ impl Client {
     }
 
     fn ask_resize(&self, name: &str, size_bytes: u64) -> Result<VolumeInfo, Error> {
-        self.change(&Call::post(volume_path(name, "/resize"), &Resize { size_bytes }))
+        // Only a size that was worked out from an earlier look is spoilt by another resize.
+        let call = Call::post(volume_path(name, "/resize"), &Resize { size_bytes });
+        if self.seen.is_some() { self.change(&call) } else { self.add(&call) }
     }
 
     /// Returns once etcd has the attachment, without waiting for the gateway.

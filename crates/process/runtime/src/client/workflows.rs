@@ -78,8 +78,9 @@ impl Client {
 
     /// Grows the volume, and waits for its gateway if that is running.
     pub fn resize(&self, name: &str, bytes: u64, timeout: Duration) -> Result<VolumeInfo, Error> {
-        let was_unconfirmed = self.show(name)?.state == VolumeState::Unconfirmed;
-        let asked = self.ask_resize(name, bytes)?;
+        let before = self.show(name)?;
+        let was_unconfirmed = before.state == VolumeState::Unconfirmed;
+        let asked = self.about(&before).ask_resize(name, bytes)?;
         self.watch(asked, timeout, |now| was_unconfirmed || now.state != VolumeState::Unconfirmed)
     }
 
@@ -134,7 +135,9 @@ impl Client {
     /// The volume, once its gateways have said how many clients it has. Until then it shows none.
     pub fn count_clients(&self, name: &str, timeout: Duration) -> Result<VolumeInfo, Error> {
         let silent = |now: &VolumeInfo| {
-            let owner = now.gateway.as_ref().filter(|_| now.state == VolumeState::Unconfirmed);
+            // A detach hides whether the gateway has reported, and may yet be refused.
+            let is_unknown = matches!(now.state, VolumeState::Unconfirmed | VolumeState::Detaching);
+            let owner = now.gateway.as_ref().filter(|_| is_unknown);
             let visitor = now.visitors.iter().find(|it| it.invited && !it.ready);
             owner.or(visitor.map(|it| &it.gateway)).filter(|_| now.clients == 0).cloned()
         };

@@ -147,6 +147,9 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
+- [After a tool had looked at a volume over TCP, it could be deleted under its guest](bug-tcp-guest-passes-for-gone.md)
+- [A guest that got EIO was let in again by a live migration](bug-migration-lifts-a-bar.md)
+- [A guest that had once arrived at an early destination got EIO after its next migration](bug-waiting-destination-overtakes-the-next.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)

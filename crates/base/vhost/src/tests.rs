@@ -329,6 +329,28 @@ fn a_stop_waits_for_every_answer_and_then_for_a_flush() {
 }
 
 #[test]
+fn the_loss_of_a_disk_is_marked_in_memory_that_migrates() {
+    for has_event_index in [true, false] {
+        let mut rig = Rig::new(true);
+        rig.client.features &=
+            !(u64::from(!has_event_index) << virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX);
+        rig.device.want_kicks(false).unwrap();
+        rig.restart_gateway();
+        assert!(!rig.device.has_found_mark());
+        let log = rig.begin_migration();
+        rig.device.mark_as_lost().unwrap();
+        let mut bits = [0];
+        log.read_exact_at(&mut bits, 0).unwrap();
+        assert_eq!(bits, [1 << (USED / 4096)]);
+        for wanted in [true, false] {
+            rig.device.want_kicks(wanted).unwrap();
+            rig.restart_gateway();
+            assert!(rig.device.has_found_mark());
+        }
+    }
+}
+
+#[test]
 fn a_migration_is_told_of_every_page_that_changes() {
     const LOOKED_AT: usize = slot_address(1) as usize;
     let mut rig = Rig::new(true);

@@ -29,7 +29,8 @@ pub struct QuestionId {
     pub number: u64,
     /// If it is a read by a migration's destination, the serial at which that opened the volume.
     pub joined: Option<u64>,
-    /// And what [`Answer::Flushed`] told that destination, if it has flushed.
+    /// And what [`Answer::Flushed`] told that destination, if it has flushed. With a flush by a guest that has
+    /// had the volume, it is the newest writer when the volume left.
     pub last_writer: Option<u64>,
 }
 

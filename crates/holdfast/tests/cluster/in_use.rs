@@ -327,3 +327,24 @@ fn a_second_gateway_of_the_same_name_starts_only_when_the_first_has_gone() -> Re
     ensure!(restarted.can("read -P 7")?);
     cluster.finish()
 }
+
+#[test]
+fn an_idle_guest_over_tcp_keeps_its_disk_when_a_tool_has_looked_at_it() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
+    cluster.run("volume create db --size 8M")?;
+    cluster.run("volume uri db")?;
+    let server = format!("server.type=inet,server.host=127.0.0.1,server.port={}", address.port());
+    let drive = format!("if=none,id=d,driver=nbd,{server},export=db,reconnect-delay=60");
+    let mut guest = Qemu::start(&["-drive", &drive])?;
+    ensure!(guest.can("write -f -P 7")?);
+    for _ in 0..2 {
+        support::connect(&format!("nbd://{address}/db").parse()?)?.disconnect();
+    }
+    refused(&mut cluster.command("volume delete db"), "in use")?;
+    ensure!(guest.can("read -P 7")?, "the guest lost its disk");
+    guest.monitor("drive_del d")?;
+    cluster.run("volume delete db")?;
+    Ok(())
+}

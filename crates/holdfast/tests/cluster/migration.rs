@@ -53,7 +53,7 @@ fn both_ends_are_connected_and_the_first_write_takes_the_volume() -> Result<()> 
         let began = Instant::now();
         destination.write(0, vec![7; BLOCK])?;
         waits.push(began.elapsed());
-        source.flush()?;
+        ensure!(source.flush().is_err(), "a stale source could migrate again");
         ensure!(source.write(0, vec![8; BLOCK]).is_err() && source.read(0, 512).is_err());
         expect_at(&mut destination, 0, &[&[7; BLOCK], &data[BLOCK..]].concat())?;
         std::mem::replace(&mut source, destination).disconnect();

@@ -287,3 +287,29 @@ fn the_benchmark_reads_back_by_nbd_what_it_wrote_by_vhost_user() -> Result<()> {
     assert!(report["writes_s"].as_f64() > Some(0.0) && report["read_back_bytes"] == 32 * MIB);
     cluster.finish()
 }
+
+/// It makes no request between the loss of its disk and its leaving, so only the last flush can tell.
+#[test]
+fn a_guest_that_has_lost_its_disk_does_not_get_it_back_by_migrating() -> Result<()> {
+    let cluster = Cluster::up(crate::support::spec_with("--gateways 3"))?;
+    cluster.run("volume create disk --size 8M")?;
+    let uri = |gateway: usize| -> Result<Uri> {
+        Ok(cluster.run(&format!("volume uri disk --gateway gateway{gateway}"))?.trim().parse()?)
+    };
+    let first = socket(&uri(1)?);
+    let mut deposed = Client::connect(&first)?;
+    write(&mut deposed, &[1; BLOCK])?;
+    cluster.run("volume attach disk --force --gateway gateway2")?;
+    let mut rightful = connect(&uri(2)?)?;
+    rightful.write(0, vec![2; BLOCK])?;
+    rightful.flush()?;
+    eventually("the news to arrive", || Ok((!first.exists()).then_some(())))?;
+
+    deposed.stop()?;
+    deposed.reconnect(UnixStream::connect(socket(&uri(3)?))?)?;
+    offer(&mut deposed, &[3; BLOCK])?;
+    let answer = deposed.wait(PATIENCE)?.context("a request went unanswered")?;
+    ensure!(answer.1 == Outcome::Failed, "a deposed guest has written");
+    expect_at(&mut rightful, 0, &[2; BLOCK])?;
+    cluster.finish()
+}

@@ -74,6 +74,7 @@ impl World<'_> {
 
     /// Its note may be gone by the time that a destination is refused because of it.
     pub(super) fn note_would_be_writer(&mut self, disk: usize, id: GuestId) {
+        self.disks[disk].is_written_since_switch = true;
         let is_first = !self.disks[disk].writers.contains(&id);
         if let Some(note) = is_first.then(|| self.note_of(id)).flatten() {
             self.disks[disk].would_be_writers.insert(id, note.joined);

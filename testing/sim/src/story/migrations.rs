@@ -210,6 +210,7 @@ impl World<'_> {
         }
         trace!(self, "operator", "SWITCHES to {destination:?}");
         self.cast(source, Part::Left);
+        self.disks[disk].is_written_since_switch = false;
         (self.disks[disk].host, self.disks[disk].also_at) = (Some(to), (!flushes).then_some(from));
         let events = self.dice.scale(10, 600);
         self.rush_for(events);

@@ -151,6 +151,8 @@ impl Device {
         let (size, has_event_index) =
             (queue.size, self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0);
         let ring = Ring::start(&self.memory, size, addresses, has_event_index)?;
+        self.has_found_mark |= ring.is_marked_as_lost();
+        self.stopped.clear();
         let is_first = self.running_count() == 0;
         let queue = &mut self.queues[index as usize];
         queue.running = Some(Running { ring, _kick: kick, is_broken: false });
@@ -180,8 +182,12 @@ impl Device {
         let queue = &mut self.queues[index];
         if let Some(running) = queue.running.take() {
             queue.base = running.ring.used_index();
+            self.stopped.push(running.ring);
         }
         let state = VhostUserVringState::new(index as u32, queue.base.into());
+        if self.running_count() == 0 {
+            self.stopped.clear();
+        }
         let freed = self.write_order.forget(index);
         self.offer_again(freed);
         channel::reply(&self.socket, Ask::GET_VRING_BASE, state.as_slice()).map(|()| true)

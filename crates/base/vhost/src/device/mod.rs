@@ -2,7 +2,7 @@
 //!
 //! Invariant: QEMU hears that a ring has stopped only when no command of that ring is under way,
 //! and that the last has stopped only when every write is durable too. So a guest that leaves this
-//! host leaves nothing behind in it.
+//! host leaves nothing behind in it. If it has lost its disk instead, its rings say so wherever it goes.
 
 mod bells;
 mod channel;
@@ -98,6 +98,9 @@ pub struct Device {
     turn: usize,
     write_order: WriteOrder,
     stop: Option<Stop>,
+    /// QEMU stops the rings one by one. These are those that wait for the rest.
+    stopped: Vec<Ring>,
+    has_found_mark: bool,
     /// For messages from us to QEMU.
     back_channel: Option<OwnedFd>,
     /// QEMU does not ask again when it reconnects.
@@ -130,6 +133,8 @@ impl Device {
             turn: 0,
             write_order: WriteOrder::default(),
             stop: None,
+            stopped: Vec::new(),
+            has_found_mark: false,
             back_channel: None,
             size_told: None,
             keeper,
@@ -200,6 +205,18 @@ impl Device {
             }
         }
         Ok(Some(Taken::Settled))
+    }
+
+    /// QEMU migrates a guest whether or not it has a disk, and the next process would be a stranger to its
+    /// gateway. So the news must travel in the guest's memory. Call it before finishing the command that failed.
+    pub fn mark_as_lost(&mut self) -> Result<(), Error> {
+        let running = self.queues.iter_mut().filter_map(|it| Some(&mut it.running.as_mut()?.ring));
+        running.chain(&mut self.stopped).try_for_each(|ring| ring.mark_as_lost(&self.memory))
+    }
+
+    /// Whether a ring was [so marked](Self::mark_as_lost) when it started. Every command must then fail.
+    pub fn has_found_mark(&self) -> bool {
+        self.has_found_mark
     }
 
     /// A guest that is polling sees the outcome at once. This also turns its kicks off.

@@ -24,6 +24,10 @@ use crate::{Error, Outcome};
 /// QEMU's own limit.
 pub const MAX_RING_SIZE: u16 = 1024;
 
+/// In the used ring's flags, of which a driver heeds only the lowest bit: the guest has lost this disk.
+/// Running guests carry it from one version of the gateway to the next, so never change it.
+const LOST: u16 = 0xdead & !1;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Addresses {
     pub descriptors: GuestAddress,
@@ -43,6 +47,7 @@ pub struct Ring {
     /// What is left of the writes that found too little space. The last part is tried first.
     unwritten: BTreeMap<u16, Vec<Range<u64>>>,
     has_news: bool,
+    is_marked_as_lost: bool,
 }
 
 impl From<virtio_queue::Error> for Error {
@@ -71,6 +76,8 @@ impl Ring {
             return Err(virtio_queue::Error::FindMemoryRegion.into());
         }
         let unanswered = Unanswered::recover(&mut queue, memory)?;
+        let flags = memory.ram.load(addresses.used, Ordering::Acquire);
+        let flags: u16 = flags.map_err(virtio_queue::Error::GuestMemory)?;
         let (owed, working) = (unanswered.heads().clone(), (0..size).map(|_| None).collect());
         Ok(Self {
             queue,
@@ -80,7 +87,19 @@ impl Ring {
             deferred: Vec::new(),
             unwritten: BTreeMap::new(),
             has_news: false,
+            is_marked_as_lost: u16::from_le(flags) & !1 == LOST,
         })
+    }
+
+    pub fn is_marked_as_lost(&self) -> bool {
+        self.is_marked_as_lost
+    }
+
+    pub fn mark_as_lost(&mut self, memory: &Memory) -> Result<(), Error> {
+        if !std::mem::replace(&mut self.is_marked_as_lost, true) {
+            memory.write(GuestAddress(self.queue.used_ring()), &LOST.to_le_bytes())?;
+        }
+        Ok(())
     }
 
     /// A ring that has gone from the guest's memory seems to have one, so that `take` is called.
@@ -192,6 +211,8 @@ impl Ring {
     /// A request that was offered before kicks were wanted brings none, so look once more after.
     pub fn want_kicks(&mut self, memory: &Memory, wanted: bool) -> Result<(), Error> {
         match wanted {
+            // It would be said in the flags. The guest kicks always instead.
+            _ if self.is_marked_as_lost && !self.queue.event_idx_enabled() => {}
             true => self.queue.enable_notification(&memory.ram).map(drop)?,
             false => self.queue.disable_notification(&memory.ram)?,
         }

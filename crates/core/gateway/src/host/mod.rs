@@ -133,6 +133,7 @@ pub struct Resident {
     pub has_waited: bool,
     /// The date of the newest writer when it first flushed, if it was then a migration's destination. That
     /// showed that its guest had arrived, so any other writer has changed the disk beneath that guest.
+    /// Once it has a term, it is the newest writer when the volume was last asked to leave.
     pub last_writer: Option<u64>,
 }
 

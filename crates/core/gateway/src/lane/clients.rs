@@ -2,7 +2,8 @@
 //!
 //! Invariant: only a guest of the current term reaches a volume's streams. Once a guest on another
 //! host has written, no guest of an earlier term reads or writes again, and nor does one that
-//! opened the volume before the writer did and has yet to be given it.
+//! opened the volume before the writer did and has yet to be given it. Their flushes fail too, because a
+//! guest that can flush can migrate, and its next process would be let in.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,7 +14,7 @@ use holdfast_map::{Asker, AttachmentId, Grant, Reason, Terms, Visits};
 use super::Lane;
 use crate::context::Rare;
 use crate::migration::{Visit, Waiting, has_lost};
-use crate::volume::{Caller, ClientCall, Volume};
+use crate::volume::{Caller, ClientCall, MissingClient, Volume};
 use crate::{ClientId, Error, Event, GuestId, Origin, Pin, Program, Request, Resident};
 
 #[derive(Clone, Copy)]
@@ -243,6 +244,45 @@ impl Lane {
         self.disconnect(id);
     }
 
+    /// For a connection over TCP that must make way for another. Its guest may be idle, and still have the disk.
+    pub fn displace(&mut self, id: ClientId, newcomer: ClientId) {
+        self.miss(id, Some(newcomer));
+        self.disconnect(id);
+    }
+
+    fn miss(&mut self, id: ClientId, displaced_by: Option<ClientId>) {
+        if let Some(client) = self.clients.get(&id)
+            && !client.barred
+            && client.state != ClientState::Ended
+            && let Some(volume) = self.volumes.get_mut(&client.volume)
+        {
+            volume.missing_client = Some(MissingClient { displaced_by });
+        }
+    }
+
+    /// For a client whose guest had lost this disk before it came to this process.
+    pub fn bar(&mut self, id: ClientId) {
+        let Some(client) = self.clients.get_mut(&id).filter(|it| !it.barred) else { return };
+        client.barred = true;
+        if client.state == ClientState::Ended {
+            return;
+        }
+        client.state = ClientState::Refused;
+        let Client { volume, origin, .. } = *client;
+        let name =
+            self.grant_of(volume).expect("or the client would have ended").volume.name.clone();
+        tracing::error!(volume = name, ?origin, "{}", Error::Barred);
+        // Guests that cannot be seen share one id.
+        if let Origin::Local(guest) = origin
+            && !self.cx.host.program(guest).is_ok_and(|it| it == Program::Unseen)
+            && self.cx.host.bar(guest, &name).is_ok()
+        {
+            self.residents.amend(&mut self.cx, (volume, guest), |it| it.has_hung_up = true);
+        }
+        self.cx.has_news = true;
+        self.unpark(volume);
+    }
+
     /// The caller must unpark the volume, which drops the client's parked requests.
     fn remove_client(&mut self, id: ClientId) -> Option<VolumeId> {
         let Client { volume, origin, state, barred, .. } = self.clients.remove(&id)?;
@@ -287,7 +327,10 @@ impl Lane {
         if self.volumes.get(&id).is_none_or(may_have_any) {
             let mut remote = self.clients_of(id);
             remote.retain(|it| self.clients[it].origin == Origin::Remote);
-            remote.into_iter().for_each(|it| self.dismiss(it));
+            for client in remote {
+                self.miss(client, None);
+                self.dismiss(client);
+            }
             self.unpark(id);
         }
     }
@@ -359,7 +402,6 @@ impl Lane {
         let Some(&client) = self.clients.get(&waiting.caller.client) else {
             return self.cx.meter.abandon(waiting.caller.stamp);
         };
-        let is_flush = matches!(waiting.request, Request::Flush);
         let refusal = match (self.volumes.get(&client.volume), client.state) {
             _ if client.barred => Error::Barred,
             (_, ClientState::Ended) => Error::Revoked,
@@ -367,7 +409,7 @@ impl Lane {
             (Some(volume), state) => {
                 let visits = &volume.grant.visits;
                 let is_new = matches!(state, ClientState::New(_));
-                if state != ClientState::Resident(visits.terms.current) && !is_new && !is_flush {
+                if state != ClientState::Resident(visits.terms.current) && !is_new {
                     Error::Superseded
                 } else if visits.handover.is_some() || self.is_in_doubt(client) {
                     return self.park(client.volume, waiting);
@@ -383,6 +425,9 @@ impl Lane {
     fn start(&mut self, client: Client, Waiting { mut caller, request }: Waiting) {
         if request.is_write() && client.origin != Origin::Remote {
             self.dismiss_remote_clients(client.volume);
+        }
+        if client.origin == Origin::Remote && (request.is_write() || request == Request::Flush) {
+            self.note_remote_user(client.volume, caller.client);
         }
         if self.must_follow(client.volume, &request) {
             self.cx.rare.count(Rare::RequestFollowed);
@@ -456,10 +501,11 @@ impl Lane {
             let (today, source) = (visits.date(), visits.newest_writer);
             let has_arrived =
                 self.cx.host.program(guest).map_or(true, |it| it == Program::IncomingQemu);
+            let arrived_by = self.residents.arrived_by((client.volume, guest));
             self.residents.amend(&mut self.cx, (client.volume, guest), |it| {
                 if std::mem::take(&mut it.has_waited) {
-                    // Its guest may have passed through any other that has opened the volume so far.
-                    it.joined = today;
+                    // Its guest may have passed through any other that opened the volume before it arrived.
+                    it.joined = arrived_by.unwrap_or(today);
                 } else if has_arrived
                     && !it.has_written
                     && it.joined == source
@@ -483,10 +529,10 @@ impl Lane {
         let me = visit.grant.visits.visitor(self.cx.config.id.gateway);
         let may_read = client.state.reads_through_owner() && me.is_some_and(|it| it.is_invited);
         let needs_volume = match waiting.request {
-            Request::Flush => false,
+            Request::Flush => client.state == ClientState::New(Reason::Vacancy),
             _ => waiting.request.is_write() || !may_read,
         };
-        if needs_volume && client.state.reason(visit.grant.visits.terms).is_none() {
+        if client.state.reason(visit.grant.visits.terms).is_none() {
             self.cx.rare.count(Rare::GuestSuperseded);
             waiting.caller.answer(&mut self.cx, Err(Error::Superseded));
         } else if needs_volume || self.parked.of(client.volume).next().is_some() {
@@ -494,7 +540,12 @@ impl Lane {
         } else {
             let is_arriving = client.state == ClientState::New(Reason::Arrival);
             let is_judged = is_arriving && waiting.request != Request::Flush;
-            visit.submit(&mut self.cx, waiting, if is_judged { dates } else { (None, None) });
+            let dates = match client.state {
+                ClientState::Resident(_) => (None, dates.1),
+                _ if is_judged => dates,
+                _ => (None, None),
+            };
+            visit.submit(&mut self.cx, waiting, dates);
         }
     }
 

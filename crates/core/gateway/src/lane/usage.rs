@@ -11,7 +11,7 @@ use super::Lane;
 use super::clients::ClientState;
 use crate::migration::Visit;
 use crate::volume::Volume;
-use crate::{GuestId, Origin};
+use crate::{ClientId, GuestId, Origin};
 
 impl Lane {
     /// The guests that had this attachment open when the last process stopped, and will be back.
@@ -25,6 +25,7 @@ impl Lane {
         let visits = &volume.grant.visits;
         volume.clients > 0
             || visits.has_remote_clients
+            || volume.missing_client.is_some()
             || visits.is_any_present()
             || self.expected_guests(&volume.grant).any(|it| self.cx.host.is_running(it))
     }
@@ -32,7 +33,7 @@ impl Lane {
     /// Keeps the map's note of TCP clients true, and refuses a detach from under a guest.
     pub(super) fn usage_move(&self, volume: &Volume) -> Option<Move> {
         let Grant { visits, releasing, volume: spec, .. } = &volume.grant;
-        match volume.remote_clients.map(|count| count > 0) {
+        match volume.remote_clients.map(|count| count > 0 || volume.missing_client.is_some()) {
             Some(any) if any != visits.has_remote_clients && !spec.is_export() => {
                 Some(Move::RemoteClients(any))
             }
@@ -46,6 +47,14 @@ impl Lane {
             && (count > 0 || volume.remote_clients.is_some())
         {
             volume.remote_clients = Some(count);
+        }
+    }
+
+    /// A client over TCP writes or flushes, as QEMU does when it closes a disk, and as no tool does that only
+    /// looks. That is the best sign there is that the missing one is back.
+    pub(super) fn note_remote_user(&mut self, volume: VolumeId, client: ClientId) {
+        if let Some(volume) = self.volumes.get_mut(&volume) {
+            volume.missing_client.take_if(|it| it.displaced_by != Some(client));
         }
     }
 

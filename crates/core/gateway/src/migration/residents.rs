@@ -20,6 +20,8 @@ pub struct Residents(BTreeMap<(VolumeId, GuestId), Note>);
 struct Note {
     resident: Resident,
     presence: Presence,
+    /// Of a destination that has waited: the date at which it was first seen to wait no more.
+    arrived_by: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +79,7 @@ impl Residents {
             let program = cx.host.program(resident.guest).unwrap_or(Program::Unseen);
             let presence =
                 if program == Program::Other { Presence::Unexpected } else { Presence::Expected };
-            ((resident.volume, resident.guest), Note { resident, presence })
+            ((resident.volume, resident.guest), Note { resident, presence, arrived_by: None })
         });
         Self(notes.collect())
     }
@@ -131,12 +133,42 @@ impl Residents {
         let overtaken = grant.visits.offered_by_since(cx.config.id.gateway)..joined;
         let is_behind = |it: &Resident| it.term.is_none() && overtaken.contains(&it.joined);
         let behind = self.open(cx, grant).filter(|note| is_behind(&note.resident));
-        for Note { resident, presence } in behind.copied().collect::<Vec<_>>() {
+        for Note { resident, presence, .. } in behind.copied().collect::<Vec<_>>() {
             let key = (resident.volume, resident.guest);
             if cx.host.awaits_migration(resident.guest) {
                 self.amend(cx, key, |it| (it.joined, it.has_waited) = (joined, true));
-                self.0.entry(key).and_modify(|note| note.presence = presence);
+                self.0
+                    .entry(key)
+                    .and_modify(|note| (note.presence, note.arrived_by) = (presence, None));
             }
+        }
+    }
+
+    /// A destination that opens the volume from now on is none that these guests have come through.
+    pub fn note_arrivals(&mut self, cx: &Context, grant: &Grant) {
+        let waiting =
+            self.open(cx, grant).filter(|it| it.resident.has_waited && it.arrived_by.is_none());
+        for guest in waiting.map(|it| it.resident.guest).collect::<Vec<_>>() {
+            if !cx.host.awaits_migration(guest) {
+                let note = self.0.entry((grant.volume.id, guest));
+                note.and_modify(|it| it.arrived_by = Some(grant.visits.date()));
+            }
+        }
+    }
+
+    pub fn arrived_by(&self, key: (VolumeId, GuestId)) -> Option<u64> {
+        self.0.get(&key)?.arrived_by
+    }
+
+    /// The volume may be about to leave. The record names its newest writer before the owner yields, so
+    /// any newer one will have written elsewhere.
+    pub fn note_last_writer(&mut self, cx: &mut Context, grant: &Grant) {
+        let (term, writer) = (grant.visits.terms.current, grant.visits.newest_writer);
+        let own = self.notes(grant.volume.id).filter(|it| it.resident.term == Some(term));
+        for Note { resident, presence, .. } in own.copied().collect::<Vec<_>>() {
+            let key = (resident.volume, resident.guest);
+            self.amend(cx, key, |it| it.last_writer = Some(writer));
+            self.0.entry(key).and_modify(|note| note.presence = presence);
         }
     }
 
@@ -157,7 +189,7 @@ impl Residents {
         let is_same_guest = |it: &Resident| !it.has_hung_up || program != Program::Unseen;
         let old = self.0.get(&(first.volume, guest));
         // Nor need it be the one that was connected when the gateway died.
-        let is_owed = |Note { resident, presence }: &Note| {
+        let is_owed = |Note { resident, presence, .. }: &Note| {
             resident.may_return || (!resident.has_hung_up && *presence != Presence::Seen)
         };
         let may_return = program == Program::Unseen && old.is_some_and(is_owed);
@@ -230,7 +262,8 @@ impl Residents {
         if old != Some(resident) {
             cx.host.put_resident(old, resident)?;
         }
-        self.0.insert(key, Note { resident, presence: Presence::Seen });
+        let arrived_by = self.arrived_by(key).filter(|_| resident.has_waited);
+        self.0.insert(key, Note { resident, presence: Presence::Seen, arrived_by });
         Ok(())
     }
 

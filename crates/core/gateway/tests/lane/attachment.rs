@@ -159,3 +159,46 @@ fn writes_of_an_old_attachment_are_discarded_and_their_guest_is_told() {
         assert_eq!(rig.answer(tag), filled(0));
     }
 }
+
+/// An idle guest over TCP, whose connection has been closed for a tool's, or for a local guest's.
+fn with_displaced_guest(is_local: bool) -> Rig {
+    let mut rig = Rig::new();
+    rig.lane.disconnect(CLIENT);
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Remote).unwrap();
+    rig.change_grant(|grant| grant.visits.has_remote_clients = true);
+    if !is_local {
+        rig.lane.displace(ClientId(2), ClientId(3));
+    }
+    let origin = if is_local { Origin::Local(GUEST) } else { Origin::Remote };
+    come_and_go(&mut rig, ClientId(3), origin, Request::Flush);
+    rig
+}
+
+fn come_and_go(rig: &mut Rig, client: ClientId, origin: Origin, request: Request) {
+    rig.settle();
+    rig.lane.connect(client, VOLUME, origin).unwrap();
+    rig.submit_as(client, request);
+    rig.save();
+    rig.lane.disconnect(client);
+}
+
+#[test]
+fn a_tcp_client_that_has_been_displaced_still_uses_the_volume() {
+    for is_local in [false, true] {
+        let mut rig = with_displaced_guest(is_local);
+        come_and_go(&mut rig, ClientId(4), Origin::Remote, read(0));
+        rig.change_grant(|grant| grant.releasing = true);
+        assert_eq!(usage(&mut rig), KEPT);
+        come_and_go(&mut rig, ClientId(5), Origin::Remote, Request::Flush);
+        assert_eq!(usage(&mut rig).2, Some(Move::RemoteClients(false)));
+    }
+}
+
+/// The gateway cannot know a client over TCP again.
+#[test]
+#[should_panic(expected = "an idle guest passes for gone")]
+fn known_bug_another_tcp_client_passes_for_the_one_that_is_missing() {
+    let mut rig = with_displaced_guest(false);
+    come_and_go(&mut rig, ClientId(4), Origin::Remote, Request::Flush);
+    assert!(usage(&mut rig).2.is_none(), "an idle guest passes for gone");
+}

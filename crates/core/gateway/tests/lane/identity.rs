@@ -843,3 +843,103 @@ fn a_guest_that_the_gateway_has_cut_off_has_not_hung_up() {
         assert_eq!(ask_anew(&mut rig, GUEST, read(0)), answer, "{program:?}");
     }
 }
+
+/// QEMU flushes as a guest leaves, and gives the migration up if that fails.
+#[test]
+fn a_guest_that_has_been_refused_cannot_flush() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    hear_of_a_later_writer(&mut rig);
+    assert_eq!(rig.ask(Request::Flush), SUPERSEDED);
+    hand_over(&mut rig, HERE);
+    assert_eq!(rig.ask(Request::Flush), SUPERSEDED);
+}
+
+/// Its refusal may have been forgotten, so it must ask again.
+#[test]
+fn a_second_guest_cannot_flush_without_the_volume() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    rig.host.set_program(NEWCOMER, Program::BootedQemu);
+    rig.kill();
+    rig.settle();
+    rig.lane.connect(SECOND, VOLUME, Origin::Local(NEWCOMER)).unwrap();
+    let tag = rig.submit_as(SECOND, Request::Flush);
+    let Some(Move::Ask(asked)) = step(&rig) else { panic!("it does not ask") };
+    change_visits(&mut rig, |grant| grant.visits.visitors[0].refused = asked.asker);
+    assert_eq!((asked.reason, rig.answer(tag)), (Reason::Vacancy, SUPERSEDED));
+}
+
+/// The owner refuses any question that names an older writer than its own newest.
+#[test]
+fn a_sources_flush_names_the_newest_writer_from_before_the_handover() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new();
+        ask_for_volume(&mut rig, Reason::Arrival);
+        change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
+        hand_over(&mut rig, THERE);
+        hear_of_a_later_writer(&mut rig);
+        if restarts {
+            rig.restart();
+        }
+        let tag = rig.begin(Request::Flush);
+        let id = rig.relayed.pop().unwrap().id;
+        assert_eq!((id.joined, id.last_writer), (None, Some(1)));
+        relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Overtaken));
+        assert_eq!(rig.answer(tag), SUPERSEDED);
+    }
+}
+
+#[test]
+fn a_guest_that_arrives_without_its_disk_is_barred_from_then_on() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    rig.lane.bar(CLIENT);
+    assert_eq!((rig.ask(read(0)), rig.ask(write(0, 1))), (BARRED, BARRED));
+    rig.kill();
+    assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), BARRED);
+    assert_eq!(step(&rig), None);
+}
+
+/// The newest writer that it reports, and the date at which the next destination opened the volume.
+fn dates_after_waiting(restarts: bool) -> (u64, u64) {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    rig.host.set_awaiting(NEWCOMER, true);
+    hear_of_a_later_writer(&mut rig);
+    rig.host.set_awaiting(NEWCOMER, false);
+    hand_over(&mut rig, HERE);
+    change_visits(&mut rig, |_| {});
+    let next = rig.grant.as_ref().unwrap().visits.date();
+    change_visits(&mut rig, |grant| grant.visits.visitors[0].is_present = true);
+    if restarts {
+        rig.kill();
+    }
+    rig.settle();
+    rig.lane.connect(SECOND, VOLUME, Origin::Local(NEWCOMER)).unwrap();
+    rig.submit_as(SECOND, write(0, 1));
+    rig.save();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    let Some(Move::NewWriter(writer)) = step(&rig) else { panic!("it names no writer") };
+    (writer, next)
+}
+
+#[test]
+fn a_destination_that_has_waited_does_not_overtake_one_that_starts_after_its_guest_arrived() {
+    let (writer, next) = dates_after_waiting(false);
+    assert!(writer < next, "a rightful guest gets errors");
+}
+
+#[test]
+#[should_panic(expected = "a rightful guest gets errors")]
+fn known_bug_a_destination_that_has_waited_overtakes_the_next_after_a_restart() {
+    let (writer, next) = dates_after_waiting(true);
+    assert!(writer <= next, "a rightful guest gets errors");
+}
+
+/// It is paused, or its gateway is down, so QEMU says nothing as it leaves. Its rings are not marked, and its
+/// next process looks like any other destination.
+#[test]
+#[should_panic(expected = "a deposed guest takes the volume")]
+fn known_bug_a_deposed_guest_that_leaves_unseen_is_let_in_again() {
+    let mut rig = Rig::new();
+    attach_anew(&mut rig, VOLUME);
+    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED);
+    assert!(ask_anew(&mut rig, NEWCOMER, write(0, 1)) != DONE, "a deposed guest takes the volume");
+}

@@ -61,7 +61,8 @@ fn bar_line(guest: GuestId, name: &str) -> String {
 fn resident_line(resident: Resident) -> String {
     let Resident { volume, guest, name, snapshot, tenure, joined, generation, .. } = resident;
     let term = match (resident.term, resident.last_writer) {
-        (Some(term), _) => term.to_string(),
+        (Some(term), Some(writer)) => format!("{term}after{writer}"),
+        (Some(term), None) => term.to_string(),
         (None, Some(writer)) => format!("after{writer}"),
         (None, None) => "new".to_owned(),
     };
@@ -79,6 +80,7 @@ fn resident_in(line: &str) -> Option<Resident> {
     let (guest, volume) = (GuestId(number()?), VolumeId(number()?));
     let [snapshot, tenure, joined, generation] = [number()?, number()?, number()?, number()?];
     let term = parts.next()?;
+    let (term, last_writer) = term.split_once("after").unwrap_or((term, ""));
     Some(Resident {
         guest,
         volume,
@@ -87,7 +89,7 @@ fn resident_in(line: &str) -> Option<Resident> {
         joined,
         generation,
         term: term.parse().ok(),
-        last_writer: term.strip_prefix("after").and_then(|it| it.parse().ok()),
+        last_writer: last_writer.parse().ok(),
         has_written: parts.next()?.parse().ok()?,
         has_hung_up: parts.next()?.parse().ok()?,
         may_return: parts.next()?.parse().ok()?,
@@ -312,7 +314,9 @@ mod tests {
             has_waited: false,
             last_writer: Some(4),
         };
-        assert_eq!(resident_in(&resident_line(new)), Some(new));
+        for note in [new, Resident { term: Some(9), ..new }] {
+            assert_eq!(resident_in(&resident_line(note)), Some(note));
+        }
         let resident = Resident {
             term: Some(9),
             last_writer: None,

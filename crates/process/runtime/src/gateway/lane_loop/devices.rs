@@ -112,6 +112,10 @@ impl Devices {
             self.retry_at.get_or_insert(now() + RETRY_PAUSE);
         }
         self.with(token, |Served { device, pins, .. }| {
+            use holdfast_gateway::Error::{Barred, Revoked, Superseded};
+            if matches!(result, Err(Barred | Revoked | Superseded)) {
+                device.mark_as_lost()?;
+            }
             let tag = Tag(tag);
             let refused = rest.map(|rest| {
                 pins.insert(tag, rest.pin);
@@ -256,14 +260,18 @@ impl LaneLoop {
 
     /// Obeys control messages, and lists for a turn the devices that have requests.
     pub(super) fn attend_devices(&mut self, now: Time) {
-        let Self { devices, to_read, unannounced, .. } = self;
+        let Self { devices, to_read, unannounced, lane, .. } = self;
         if devices.retry_at.take_if(|at| *at <= now).is_some() {
             devices.retry(now);
         }
         devices.to_converse.retain(|token| !unannounced.contains(token));
         for token in mem::take(&mut devices.to_converse) {
             let has_more = devices.with(token, |served| {
-                served.device.converse().inspect(|_| served.drop_idle_pins())
+                let has_more = served.device.converse();
+                if served.device.has_found_mark() {
+                    lane.bar(client(token));
+                }
+                has_more.inspect(|_| served.drop_idle_pins())
             });
             if has_more == Some(true) {
                 devices.to_converse.insert(token);

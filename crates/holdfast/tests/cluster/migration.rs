@@ -67,6 +67,22 @@ fn both_ends_are_connected_and_the_first_write_takes_the_volume() -> Result<()> 
     cluster.finish()
 }
 
+#[test]
+fn the_hook_offers_a_snapshot_with_a_long_name() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let name = format!("disk@{}", "n".repeat(48));
+    cluster.run("volume create disk --size 4M")?;
+    cluster.run(&format!("snapshot create {name}"))?;
+    let xml = cluster.run(&format!("volume libvirt-xml {name}"))?.replace("gateway1", "gateway2");
+    let script = r#"echo "$1" | "$2" --cluster "$3" libvirt-hook guest migrate begin -"#;
+    let mut hook = Command::new("sh");
+    hook.args(["-c", script, "sh", &xml]);
+    shell::run(hook.args([spec().program, cluster.dir().join("gateway2.toml")]))?;
+    let socket = xml.split("socket='").nth(1).and_then(|rest| rest.split('\'').next()).unwrap();
+    expect_at(&mut connect(&format!("nbd+unix:///?socket={socket}").parse()?)?, 0, &[0; BLOCK])?;
+    cluster.finish()
+}
+
 /// The host that a volume has just left keeps its sockets for a while, but is not invited.
 #[test]
 fn the_hook_is_not_misled_by_sockets_that_are_left_over() -> Result<()> {
@@ -344,6 +360,36 @@ fn a_destination_does_not_start_until_it_is_invited_and_the_owner_has_heard_of_i
     offer(&cluster, 2)?;
     cluster.freeze(&["gateway1"])?;
     ensure!(!starts_before(&second, || cluster.start(&["gateway1"]))?);
+    cluster.finish()
+}
+
+/// The guest has moved to gateway2, which is about to take the volume, and its next destination is on gateway1.
+#[test]
+fn a_destination_does_not_start_while_its_host_hands_the_volume_over() -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.volume("disk", "--size 1M")?;
+    let mut source = open_at(&cluster, 2)?;
+    let offer = "volume qemu-args disk --gateway gateway1 --vhost-user";
+    let disk = cluster.run(offer)?;
+    let await_note = |cluster: &Cluster, note: &str| {
+        eventually("status to name the wait", || {
+            Ok(shell::attempt(&mut cluster.command("status"))?.stdout.contains(note).then_some(()))
+        })
+    };
+    cluster.freeze(&["gateway1"])?;
+    let writing = std::thread::spawn(move || source.write(0, vec![1; BLOCK]).map(|_| source));
+    await_note(&cluster, "to hand over to gateway gateway2")?;
+    cluster.freeze(&["gateway2"])?;
+    cluster.start(&["gateway1"])?;
+    await_note(&cluster, "gateway gateway2 to take over")?;
+    // The first offer was made to an owner, and so invited nobody.
+    let release = || {
+        cluster.start(&["gateway2"])?;
+        await_owner(&cluster, 2)?;
+        cluster.run(offer).map(drop)
+    };
+    ensure!(!starts_before(&disk, release)?, "its guest could arrive unknown to the next owner");
+    writing.join().expect("it does not panic")?;
     cluster.finish()
 }
 

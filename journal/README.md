@@ -148,6 +148,9 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A delete destroyed a snapshot that was taken while it waited](bug-delete-takes-a-new-snapshot.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
+- [After a tool had looked at a volume over TCP, it could be deleted under its guest](bug-tcp-guest-passes-for-gone.md)
+- [A guest that got EIO was let in again by a live migration](bug-migration-lifts-a-bar.md)
+- [A guest that had once arrived at an early destination got EIO after its next migration](bug-waiting-destination-overtakes-the-next.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
 - [An export copied a volume that a guest was writing](bug-export-of-a-volume-in-use.md)
 - [A failed import deleted the next volume of its name](bug-import-deletes-another-volume.md)

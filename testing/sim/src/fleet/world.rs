@@ -74,6 +74,7 @@ pub struct World {
     pub etcd: Etcd,
     pub ready: Vec<Pid>,
     key: ChecksumKey,
+    shards_per_server: u16,
     managers_config: holdfast_manager::Config,
 }
 
@@ -88,6 +89,7 @@ impl World {
         *fewest = fleet.fewest_groups_per_volume.unwrap_or(*fewest);
         let mut world = Self {
             managers_config,
+            shards_per_server: fleet.drives,
             now: Time(0),
             key: ChecksumKey::new(std::array::from_fn(|_| dice.word() as u8)),
             dice,
@@ -161,7 +163,7 @@ impl World {
                     recover: holdfast_replica::recover_in_place,
                     claims: Default::default(),
                     place: 0,
-                    shards: self.fleet.drives,
+                    shards: self.shards_per_server,
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

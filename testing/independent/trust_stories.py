@@ -3,6 +3,7 @@
 import http.client
 import itertools
 import json
+import re
 import shutil
 import socket
 import time
@@ -165,7 +166,11 @@ def rotation(w):
     """Every credential is replaced under load, perhaps with the authority, and the old ones are revoked."""
     w.cluster.must("credential", "rotate", w.random.choice(["--all", "--authority"]))
     w.dwell(2)
-    w.cluster.insist("credential", "revoke", "--superseded")
+    # These guests, unlike QEMU, read their files at each dial. So they need none of the old ones that the command names.
+    refusal = w.cluster.insist("credential", "revoke", "--superseded", done=["NBD clients over TCP"]).stderr
+    while advice := re.search(r"`holdfast (credential revoke [0-9a-f ]+)`", refusal):
+        w.cluster.insist(*advice[1].split())
+        refusal = w.cluster.insist("credential", "revoke", "--superseded", done=["NBD clients over TCP"]).stderr
 
 
 @story

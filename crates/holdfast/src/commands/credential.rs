@@ -80,11 +80,12 @@ pub struct Revoke {
     /// One credential by its serial number, or all that a ROLE-NAME has had so far.
     #[arg(group = "which", value_name = "SERIAL|ROLE-NAME")]
     named: Vec<String>,
-    /// All that have been replaced, earlier authorities included. Refused while one is in use.
+    /// All that have been replaced, earlier authorities included. Refused while one is in use, or may be
+    /// by an NBD client over TCP.
     #[arg(long, group = "which")]
     superseded: bool,
     /// Revoke those even while they are in use, as when a key has been stolen. A process that lacks its
-    /// new file is cut off until it has it.
+    /// new file is cut off until it has it, and a QEMU that uses NBD over TCP until it is restarted.
     #[arg(long, conflicts_with = "named")]
     force: bool,
 }
@@ -153,8 +154,8 @@ impl Rotate {
         let mut authority = cluster.authority()?;
         let is_sweeping = self.all || self.authority;
         // Only the managers know who has been revoked, and so must not be let back in.
-        let asked = is_sweeping.then(|| Client::new(cluster).credentials()).transpose()?;
-        let known = asked.map(|it| it.found).unwrap_or_default();
+        let asked = is_sweeping.then(|| Client::new(cluster).current_credentials());
+        let known = asked.transpose()?.unwrap_or_default();
         let mut chosen = survey(authority.issued()?, &known);
         let strangers = names_of(chosen.extract_if(.., |it| it.forged));
         chosen.retain(|it| match is_sweeping {
@@ -219,6 +220,11 @@ impl Revoke {
                 "still in use by {}; copy their new files. If a thief may be keeping one in use, add --force",
                 late.join(", ")
             );
+            if !self.force {
+                let going = all.iter().filter(|it| !it.forged && !it.revoked && !it.expired);
+                let going = going.map(|it| &it.certificate).filter(|it| is_hit(&serials, it));
+                check_no_nbd_client_needs(&client, going)?;
+            }
         }
         let own = cluster.operators_keyring()?.certificate();
         ensure!(!is_hit(&serials, &own), "that would lock you out; use another administrator's");
@@ -237,6 +243,37 @@ impl Revoke {
         );
         Ok(())
     }
+}
+
+/// QEMU reads its certificate only as it starts, and hangs once that is revoked. Nobody reports which
+/// certificate a client has, least of all an idle one that has yet to reconnect. So any that opens a
+/// volume with clients over TCP may be needed, until the operator says otherwise by naming it.
+fn check_no_nbd_client_needs<'a>(
+    client: &Client,
+    going: impl Iterator<Item = &'a Certificate>,
+) -> Result<()> {
+    let mut volumes = client.list()?;
+    // Nothing says how a visitor's clients are connected.
+    volumes.retain(|it| it.has_remote_clients || it.visitors.iter().any(|it| it.clients > 0));
+    let names: BTreeMap<_, _> = volumes.iter().map(|it| (it.id, it.name.as_str())).collect();
+    let (mut lines, mut serials) = (String::new(), String::new());
+    for Certificate { identity, serial, volumes, .. } in going {
+        let opened: Vec<_> = match identity.role {
+            Role::Admin if !names.is_empty() => vec!["any volume"],
+            _ => volumes.iter().filter_map(|id| names.get(id).copied()).collect(),
+        };
+        if !opened.is_empty() {
+            lines += &format!("\n  {serial} of {identity}, for {}", opened.join(", "));
+            serials += &format!(" {serial}");
+        }
+    }
+    ensure!(
+        serials.is_empty(),
+        "NBD clients over TCP may still be using:{lines}\nA running QEMU never reads its new files, and \
+         would hang. Restart or migrate each such client that was started with its old ones. Then run \
+         `holdfast credential revoke{serials}`, and this again"
+    );
+    Ok(())
 }
 
 impl Audit {

@@ -47,6 +47,9 @@ pub struct Remove {
     /// Stop waiting for the drain after this long. It goes on.
     #[arg(long, value_parser = parse_duration)]
     timeout: Option<Duration>,
+    /// Go on even if it may have the last good copy of some blocks, which are then lost for ever.
+    #[arg(long)]
+    give_up_blocks: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -113,7 +116,7 @@ impl Remove {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         let client = Client::new(&ClusterFile::find(cluster)?);
         let place = client.drain(&self.target.place())?;
-        await_drain(&client, &place, self.timeout, true)?;
+        await_drain(&client, &place, self.timeout, self.give_up_blocks)?;
         eprintln!("Removed {}. It can be switched off and taken away.", client.remove(&place)?);
         Ok(())
     }
@@ -146,27 +149,25 @@ impl Balancer {
     }
 }
 
-/// Fails if the place may have the last copy of a block, unless it is to be removed and `status` said so
-/// from the start. Otherwise the operator has not chosen to give that block up.
+/// Fails if the place may have the last copy of a block, unless the operator has chosen to give that up.
 fn await_drain(
     client: &Client,
     place: &Place,
     timeout: Option<Duration>,
-    is_removal: bool,
+    may_give_up: bool,
 ) -> Result<()> {
-    let (mut count, mut at_first, mut at_last) = (countdown("copies left"), None, false);
+    let (mut count, mut has_last_copy) = (countdown("copies left"), false);
     client.wait_drained(place, timeout.unwrap_or(Duration::MAX), |drain| {
         count(drain.copies_left);
-        at_last = drain.may_have_lost_blocks;
-        at_first.get_or_insert(at_last);
+        has_last_copy = drain.may_have_lost_blocks;
     })?;
     ensure!(
-        !at_last || (is_removal && at_first == Some(true)),
+        !has_last_copy || may_give_up,
         "every copy on {place} has been replaced, but it may have blocks that the others lack; see \
-         `holdfast status`. If they cannot be had, or are not wanted, run `holdfast remove` now, which \
-         gives them up"
+         `holdfast status`. If they cannot be had, or are not wanted, run `holdfast remove` with \
+         --give-up-blocks"
     );
-    match at_last {
+    match has_last_copy {
         true => eprintln!("Giving up the blocks that only {place} may have."),
         false => eprintln!("Nothing is left on {place}."),
     }

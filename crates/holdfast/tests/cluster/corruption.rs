@@ -378,10 +378,12 @@ fn a_removal_gives_up_no_block_that_the_operator_has_not_been_told_of() -> Resul
 }
 
 #[test]
-fn a_second_removal_gives_up_the_block_that_the_first_has_told_of() -> Result<()> {
+fn a_removal_gives_up_a_block_only_when_it_is_told_to() -> Result<()> {
     let mut scene = Scene::on(Cluster::up(Spec { servers_per_rack: 2, ..files() })?)?;
     let (_, remove) = remove_the_last_good_copy(&mut scene)?;
-    scene.cluster.run(&remove)?;
+    // This is also what a first try finds after a plain `drain`, or after one that was interrupted.
+    refused(&mut scene.cluster.command(&remove), "--give-up-blocks")?;
+    scene.cluster.run(&format!("{remove} --give-up-blocks"))?;
     scene.await_problem(&["has no good copy"])?;
     scene.cluster.finish()
 }

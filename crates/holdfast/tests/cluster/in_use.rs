@@ -65,7 +65,7 @@ impl Qemu {
     }
 
     /// Whether a command of `qemu-io` on the first block succeeds.
-    fn can(&mut self, command: &str) -> Result<bool> {
+    pub fn can(&mut self, command: &str) -> Result<bool> {
         let printed = self.monitor(&format!(r#"qemu-io d "{command} 0 4k""#))?;
         ensure!(printed.contains("4096/4096") || printed.contains("failed"), "it says: {printed}");
         Ok(!printed.contains("failed"))

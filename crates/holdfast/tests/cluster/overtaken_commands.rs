@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::{Cluster, eventually, shell};
+use rustix::process::Signal;
 
 use crate::support::{MIB, expect_at, json, noise, open, refused, save, spec};
 
@@ -82,6 +83,38 @@ fn an_export_waits_to_hear_whether_the_volume_is_in_use() -> Result<()> {
         cluster.start(&["gateway1"])?;
         export.join().unwrap()
     })?;
+    cluster.finish()
+}
+
+#[test]
+fn a_detach_succeeds_only_if_the_gateway_has_let_go() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 4M")?;
+    for force in [Some("detach"), Some("attach"), None] {
+        cluster.run("volume attach disk")?;
+        cluster.freeze(&["gateway1"])?;
+        let mut detach = cluster.command("volume detach disk --timeout 170s");
+        let mut detach = shell::Running::start(&mut detach)?;
+        await_volume(&cluster, "state", "detaching")?;
+        // So that it sees nothing but the outcome.
+        detach.freeze()?;
+        if let Some(verb) = force {
+            let generation = json(&cluster, "volume show disk")?["generation"].take();
+            let mut forced = cluster.command(&format!("volume {verb} disk --force --timeout 1s"));
+            // An attach then waits in vain for the gateway.
+            shell::attempt(&mut forced)?;
+            let now = json(&cluster, "volume show disk")?;
+            assert!(now["state"] == "detached" || now["generation"] != generation, "{now}");
+        }
+        cluster.start(&["gateway1"])?;
+        if force.is_none() {
+            await_volume(&cluster, "state", "detached")?;
+            cluster.run("volume attach disk")?;
+        }
+        detach.signal(Signal::CONT)?;
+        let code = eventually("the detach to end", || detach.exit_code())?;
+        assert_eq!(code, i32::from(force.is_some()), "forced by {force:?}");
+    }
     cluster.finish()
 }
 

@@ -284,12 +284,17 @@ pub struct VolumeInfo {
     pub groups: Vec<GroupId>,
     /// Rises with every attach and every handover.
     pub generation: u64,
+    /// The latest generation that ended with its gateway's word that every write was durable, or 0. A detach has
+    /// succeeded only if this reaches the generation in which it was asked for.
+    pub released: u64,
     pub gateway: Option<String>,
     pub uri: Option<String>,
     pub state: VolumeState,
     /// Connections, and idle guests that have not reconnected since their gateway restarted. Its
     /// visitors' are included.
     pub clients: u32,
+    /// Its gateway has clients over TCP, or had when it stopped.
+    pub has_remote_clients: bool,
     pub visitors: Vec<VisitorInfo>,
     /// Why the state is [`VolumeState::Failed`].
     pub failure: Option<String>,

@@ -100,7 +100,8 @@ impl<'a> Creation<'a> {
             limits: new.limits,
         };
         let (history, visits, doubts) = (History::default(), Visits::default(), Vec::new());
-        Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history, visits, doubts })
+        let (generation, released, attachment) = (0, 0, None);
+        Ok(VolumeRecord { spec, token, generation, released, attachment, history, visits, doubts })
     }
 
     pub fn into_edit(self) -> Edit {
@@ -243,7 +244,8 @@ pub fn release(map: &Mirror, id: VolumeId, serial: u64) -> Option<Edit> {
     if volume.visits.serial != serial {
         return None;
     }
-    volume.attachment?.releasing.then(|| layers::save(map, detached(volume)))
+    let released = VolumeRecord { released: volume.generation, ..detached(volume) };
+    volume.attachment?.releasing.then(|| layers::save(map, released))
 }
 
 /// `id` is the volume that was meant, once that is known.
@@ -287,11 +289,13 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         limits: spec.limits,
         groups: spec.groups.clone(),
         generation: volume.generation,
+        released: volume.released,
         gateway: gateway.map(|info| info.name.clone()),
         uri: gateway.map(|info| info.uri(&spec.name, volume.attachment_id())),
         state,
         clients: (visitors.iter().map(|it| it.clients))
             .fold(report.map_or(0, |it| it.clients), u32::saturating_add),
+        has_remote_clients: volume.attachment.is_some() && volume.visits.has_remote_clients,
         visitors,
         failure: match report.map(|report| &report.state) {
             Some(control::VolumeState::Failed(why)) => Some(why.clone()),

@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::{Electorate, History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 12;
+pub const FORMAT: u8 = 13;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 
@@ -129,6 +129,8 @@ pub struct VolumeRecord {
     /// Of the request that created it.
     pub token: u64,
     pub generation: u64,
+    /// The latest generation that ended with its gateway's word that every write was durable, or 0.
+    pub released: u64,
     pub attachment: Option<Attachment>,
     pub history: History,
     pub visits: Visits,

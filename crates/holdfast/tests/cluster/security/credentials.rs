@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Role, shell};
+use holdfast_campaign::{Cluster, Role, eventually, shell};
 use holdfast_runtime::ClusterFile;
 
 use super::intruder::{Intruder, MANAGER, shard_of};
@@ -152,6 +152,30 @@ fn a_manager_that_was_down_during_a_revocation_learns_of_it_without_etcd() -> Re
     assert!(waited >= Duration::from_secs(2), "it answered after {waited:?}");
     cluster.start(&["manager2"])?;
     soon("the thief's end", || Ok((!is_let_in()?).then_some(())))?;
+    cluster.start(&cluster.out_of_action())?;
+    cluster.finish()
+}
+
+#[test]
+fn a_manager_that_has_missed_a_revocation_does_not_have_that_name_renewed() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.run("credential issue hypervisor stolen")?;
+    cluster.kill(&["manager1"])?;
+    cluster.run("credential revoke hypervisor-stolen")?;
+    let renewed = cluster.run("credential rotate --all")?;
+    assert!(renewed.contains("manager-0") && !renewed.contains("stolen"), "{renewed}");
+
+    cluster.kill(&cluster.having(Role::Etcd)?)?;
+    // Servers and gateways do not pass revocations on.
+    cluster.kill(&["manager2", "manager3"])?;
+    cluster.start(&["manager1"])?;
+    let file = cluster.dir().join("credentials/hypervisor-stolen.pem");
+    let before = fs::read(&file)?;
+    eventually("manager1 to answer", || {
+        let finished = shell::attempt(&mut cluster.command("credential rotate --all"))?;
+        assert!(fs::read(&file)? == before, "a revoked name has been renewed");
+        Ok(finished.stderr.contains("what has been revoked is not known").then_some(()))
+    })?;
     cluster.start(&cluster.out_of_action())?;
     cluster.finish()
 }

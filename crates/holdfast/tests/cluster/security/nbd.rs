@@ -4,12 +4,13 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use holdfast_campaign::{Cluster, eventually, shell};
 
-use super::await_audit;
+use super::{await_audit, soon};
 use crate::gateway::replace_gateway;
-use crate::support::{MIB, connect, expect_at, noise, spec};
+use crate::in_use::Qemu;
+use crate::support::{MIB, connect, expect_at, json, noise, refused, spec};
 
 #[test]
 fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
@@ -63,5 +64,43 @@ fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
     cluster.run("credential revoke nbd-client-backup")?;
     await_audit(&cluster, "nbd-client-backup", "to keep an NBD connection")?;
     assert!(run("nbdinfo", &[&uri("mine")]).is_err());
+    cluster.finish()
+}
+
+#[test]
+fn a_rotation_spares_the_certificate_that_a_running_guest_has_loaded() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
+    cluster.volume("db", "--size 4M")?;
+    cluster.volume("unused", "--size 4M")?;
+    cluster.run("credential issue nbd-client other --volume unused")?;
+    let folder = cluster.run("credential issue nbd-client vm --volume db")?;
+    let credentials = format!("tls-creds-x509,id=tls,endpoint=client,dir={}", folder.trim());
+    let port = address.port();
+    let drive =
+        format!("if=none,id=d,driver=nbd,host=127.0.0.1,port={port},export=db,tls-creds=tls");
+    let start = || Qemu::start(&["-object", &credentials, "-drive", &drive]);
+    let mut guest = start()?;
+    let revoke = || cluster.command("credential revoke --superseded");
+
+    for rotation in ["--all", "--authority"] {
+        let is_noted =
+            || anyhow::Ok(json(&cluster, "volume show db")?["has_remote_clients"] == true);
+        soon("the guest to be noted", || Ok(is_noted()?.then_some(())))?;
+        cluster.run(&format!("credential rotate {rotation}"))?;
+        soon("the refusal", || Ok(refused(&mut revoke(), "nbd-client-vm, for db").ok()))?;
+        let said = shell::attempt(&mut revoke())?.stderr;
+        assert!(said.contains("admin-root") && !said.contains("nbd-client-other"), "{said}");
+        assert!(guest.can("write -f -P 7")?);
+
+        guest.monitor("drive_del d")?;
+        guest = start()?;
+        let advice = said.split('`').nth(1).and_then(|it| it.strip_prefix("holdfast "));
+        cluster.run(advice.context("no advice")?)?;
+        shell::run(&mut revoke())?;
+        assert!(guest.can("read -P 7")?);
+    }
+    drop(guest);
     cluster.finish()
 }

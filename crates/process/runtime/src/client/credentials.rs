@@ -4,6 +4,7 @@
 //! the caller is told which did not answer.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_manager::api::Error;
@@ -29,6 +30,27 @@ impl Client {
         }
         self.remember_revoked(found.revoked.iter().copied());
         Ok(Gathered { found, failures })
+    }
+
+    /// As [`Self::credentials`], but with every revocation so far. The managers that answer may all have missed
+    /// one, so unless every one does, this needs one that has the current map.
+    pub fn current_credentials(&self) -> Result<Credentials, Error> {
+        let Gathered { mut found, failures } = self.credentials()?;
+        let Some(failure) = failures.first() else { return Ok(found) };
+        let ask = || {
+            let only =
+                Self { managers: vec![self.choose()?], chosen: Arc::default(), ..self.clone() };
+            only.revision()?;
+            only.credentials()
+        };
+        let current = ask().map_err(|error| {
+            error.kind.because(format!(
+                "what has been revoked is not known while a manager is away ({failure}) and no other has \
+                 the current map ({error}). Credentials can still be rotated by name"
+            ))
+        })?;
+        found.revoked.extend(current.found.revoked);
+        Ok(found)
     }
 
     /// It is in etcd when this returns, and every process that is connected follows at once.

@@ -86,18 +86,26 @@ impl Client {
     /// Waits until the gateway has made its writes durable and let go, which it refuses to do while a
     /// guest has the volume open. With `force` it is not asked.
     pub fn detach(&self, name: &str, force: bool, timeout: Duration) -> Result<VolumeInfo, Error> {
+        let mut holder = None;
         if !force {
             let is_unvisited = |now: &VolumeInfo| now.visitors.iter().all(|it| it.clients == 0);
-            self.watch(self.show(name)?, CLIENTS_SETTLE, is_unvisited)?;
+            holder = self.watch(self.show(name)?, CLIENTS_SETTLE, is_unvisited)?.gateway;
         }
         let asked = self.ask_detach(name, force)?;
-        let generation = asked.generation;
+        let holder = asked.gateway.clone().or(holder).filter(|_| !force);
+        let (generation, same) = (asked.generation, self.about(&asked));
         let over = |now: &VolumeInfo| now.gateway.is_none() || now.generation != generation;
         let is_pending =
             |now: &VolumeInfo| matches!(now.state, VolumeState::Detaching | VolumeState::Failed);
-        let volume = self.watch(asked, timeout, |now| over(now) || !is_pending(now))?;
+        let volume = same.watch(asked, timeout, |now| over(now) || !is_pending(now))?;
         if over(&volume) {
-            return Ok(volume);
+            let Some(holder) = holder.filter(|_| volume.released != generation) else {
+                return Ok(volume);
+            };
+            return Err(ErrorKind::Conflict.because(format!(
+                "gateway {holder} no longer has {name}, but was not seen to let go of it. If it was taken \
+                 by force, writes that were not flushed may be lost; see `holdfast audit --changes`"
+            )));
         } else if !is_pending(&volume) {
             return Err(in_use(&volume, "is"));
         }

@@ -154,6 +154,10 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Under libvirt, a guest got errors on the host that its volume had last left](bug-libvirt-start-on-last-host.md)
 - [Of two changes at once, both succeeded and one had no effect](bug-lost-updates.md)
 - [A manager refused its new credential once the old authority was revoked](bug-new-credential-is-ignored.md)
+- [A first `remove` gave up the last copy of a block, unasked](bug-first-removal-gives-blocks-up.md)
+- [A detach succeeded because somebody else had forced one](bug-detach-overtaken-by-force.md)
+- [A rotation renewed a name that had been revoked](bug-rotation-renews-a-revoked-name.md)
+- [A routine rotation hung a guest that uses NBD over TCP](bug-rotation-hangs-a-tcp-guest.md)
 - [Revoking a name without the authority left its other credentials valid](bug-revoke-by-name-leaves-one.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)

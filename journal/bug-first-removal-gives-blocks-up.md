@@ -1,0 +1,15 @@
+# A first `remove` gave up the last copy of a block, unasked
+
+A tester of the operator's tools found it by reading, and it was then reproduced on real processes.
+
+**How it showed.** A server died with the only good copy of a block, and was drained without `--wait`. Once the drain had finished, the first `holdfast remove` gave the block up and succeeded.
+The guide said that it would fail first. A `remove` that followed an interrupted one did the same.
+
+**The cause.** [An earlier fix](bug-drain-gives-up-a-drive-that-goes-dark.md) took it for consent if `status` already warned of such blocks when the command began. That does not show that anybody has read the warning.
+
+**The fix.** `remove` never gives blocks up without `--give-up-blocks`, however often it is run. So a script that retries is safe too.
+
+**The test** is `corruption::a_removal_gives_up_a_block_only_when_it_is_told_to`. It replaces one that expected a second plain `remove` to give the block up. It now expects that to fail, and then checks the same outcome with the switch.
+The planted bug is `removal-gives-blocks-up-unasked`.
+
+**The cost.** One more switch. The API's `remove` is as it was: its caller must look at `may_have_lost_blocks` first.

@@ -16,7 +16,8 @@ The error for unreadable metadata now says to restart the server first, if there
 
 **What we decided against.** A slot could show a replacement only if its drive is new to the map. But the neighbour's record moves to that slot as soon as it enrols, and nothing keeps where it was before.
 
-**The cost.** Rebuilds begin as soon as before. But while a group lacks a block, it keeps such a drive in its record, and its merge waits, until the drive returns or is removed. So does the merge of a group that has a witness and that drive for an old copy, until it has three copies again.
+**The cost.** Rebuilds begin as soon as before. But while a group lacks a block, it keeps such a drive in its record, and its merge waits, until the drive returns or is removed.
+At first every merge of a group that had a witness waited for a drive that had failed in its recovery. `deleting_snapshots_makes_room_for_a_rebuild` showed that a rebuild can then wait for ever, so those go on as before.
 A server with another dead or empty slot needs `holdfast remove` for that even after a real replacement.
 
 **Tests.** `erasure::an_old_copy_is_not_given_up_because…`, two of them, which catch the planted bugs `renamed-drive-passes-for-replaced` and `failed-recovery-gives-a-drive-up`. Both of the tester's scripts were then kept.

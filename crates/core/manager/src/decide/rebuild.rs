@@ -156,10 +156,14 @@ fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord) -> bool {
         let is_long_away = !view.is_up(drive) && view.absent_for(drive) >= config.rebuild_grace;
         erasure::is_given_up(view, drive) || (is_long_away && view.map.is_leaving(drive))
     };
+    // Its rebuild may need the room that merges free. It stays a member, so they make no loss final.
+    let failed_recovery = |drive| {
+        view.condition(drive) == DriveCondition::Failed && !loss::restart_may_cure(view, drive)
+    };
     let mut old = group.members.iter().filter(|it| it.was_counted && it.counted_since.is_none());
     let is_owed = || view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some());
     !group.witnesses.is_empty()
-        && old.all(|member| is_gone(member.drive))
+        && old.all(|member| is_gone(member.drive) || failed_recovery(member.drive))
         && (group.has_no_old_copy || is_owed())
 }
 

@@ -148,12 +148,19 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A delete destroyed a snapshot that was taken while it waited](bug-delete-takes-a-new-snapshot.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
+- [After a tool had looked at a volume over TCP, it could be deleted under its guest](bug-tcp-guest-passes-for-gone.md)
+- [A guest that got EIO was let in again by a live migration](bug-migration-lifts-a-bar.md)
+- [A guest that had once arrived at an early destination got EIO after its next migration](bug-waiting-destination-overtakes-the-next.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
 - [An export copied a volume that a guest was writing](bug-export-of-a-volume-in-use.md)
 - [A failed import deleted the next volume of its name](bug-import-deletes-another-volume.md)
 - [Under libvirt, a guest got errors on the host that its volume had last left](bug-libvirt-start-on-last-host.md)
 - [Of two changes at once, both succeeded and one had no effect](bug-lost-updates.md)
 - [A manager refused its new credential once the old authority was revoked](bug-new-credential-is-ignored.md)
+- [A first `remove` gave up the last copy of a block, unasked](bug-first-removal-gives-blocks-up.md)
+- [A detach succeeded because somebody else had forced one](bug-detach-overtaken-by-force.md)
+- [A rotation renewed a name that had been revoked](bug-rotation-renews-a-revoked-name.md)
+- [A routine rotation hung a guest that uses NBD over TCP](bug-rotation-hangs-a-tcp-guest.md)
 - [Revoking a name without the authority left its other credentials valid](bug-revoke-by-name-leaves-one.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
 - [A destination that started during a handover was not held](bug-destination-greeted-during-a-handover.md)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::{Cluster, eventually, shell};
+use rustix::process::Signal;
 
 use crate::support::{MIB, expect_at, json, noise, open, refused, save, spec};
 
@@ -75,6 +76,8 @@ fn an_export_waits_to_hear_whether_the_volume_is_in_use() -> Result<()> {
     await_volume(&cluster, "state", "unconfirmed")?;
     let export = format!("volume export disk {}/out.raw", cluster.dir().display());
     refused(&mut cluster.command(&format!("{export} --timeout 1s")), "may be in use")?;
+    refused(&mut cluster.command("volume detach disk --timeout 1s"), "has not let go")?;
+    refused(&mut cluster.command(&format!("{export} --timeout 1s")), "may be in use")?;
     let mut export = cluster.command(&export);
     scope(|scope| {
         let export = scope.spawn(|| refused(&mut export, "is in use"));
@@ -82,6 +85,38 @@ fn an_export_waits_to_hear_whether_the_volume_is_in_use() -> Result<()> {
         cluster.start(&["gateway1"])?;
         export.join().unwrap()
     })?;
+    cluster.finish()
+}
+
+#[test]
+fn a_detach_succeeds_only_if_the_gateway_has_let_go() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 4M")?;
+    for force in [Some("detach"), Some("attach"), None] {
+        cluster.run("volume attach disk")?;
+        cluster.freeze(&["gateway1"])?;
+        let mut detach = cluster.command("volume detach disk --timeout 170s");
+        let mut detach = shell::Running::start(&mut detach)?;
+        await_volume(&cluster, "state", "detaching")?;
+        // So that it sees nothing but the outcome.
+        detach.freeze()?;
+        if let Some(verb) = force {
+            let generation = json(&cluster, "volume show disk")?["generation"].take();
+            let mut forced = cluster.command(&format!("volume {verb} disk --force --timeout 1s"));
+            // An attach then waits in vain for the gateway.
+            shell::attempt(&mut forced)?;
+            let now = json(&cluster, "volume show disk")?;
+            assert!(now["state"] == "detached" || now["generation"] != generation, "{now}");
+        }
+        cluster.start(&["gateway1"])?;
+        if force.is_none() {
+            await_volume(&cluster, "state", "detached")?;
+            cluster.run("volume attach disk")?;
+        }
+        detach.signal(Signal::CONT)?;
+        let code = eventually("the detach to end", || detach.exit_code())?;
+        assert_eq!(code, i32::from(force.is_some()), "forced by {force:?}");
+    }
     cluster.finish()
 }
 
@@ -105,6 +140,8 @@ fn of_two_changes_at_once_each_that_succeeds_takes_effect() -> Result<()> {
         assert_eq!(!volume["limits"]["bytes_per_second"].is_null(), has_bandwidth);
         let mebibytes = 1 + usize::from(by_one) + 2 * usize::from(by_two);
         assert_eq!(volume["size_bytes"], mebibytes * MIB);
+        let (larger, _) = both(change("resize", "--size 8M"), change("resize", "--size 9M"));
+        assert!(larger, "a size that is given outright depends on no other");
     }
     cluster.finish()
 }

@@ -13,3 +13,7 @@ The guide said that it would fail first. A `remove` that followed an interrupted
 The planted bug is `removal-gives-blocks-up-unasked`.
 
 **The cost.** One more switch. The API's `remove` is as it was: its caller must look at `may_have_lost_blocks` first.
+
+**A tester of the fix** lost a block with a plain `remove` all the same, in 7 runs of 7 (`remove-gives-up-unasked`). It was retried while the group's three servers restarted, so nobody reported the damage.
+A drive that a group has let go now also counts as needed while none of that group's copies is up. The test is `erasure::a_drive_that_was_let_go_is_not_called_spare…`, and the planted bug is `silence-counts-as-no-damage`.
+`status` now names the switch too. That tester found the changed test stricter than before.

@@ -23,6 +23,6 @@ A server with another dead or empty slot needs `holdfast remove` for that even a
 **Tests.** `erasure::an_old_copy_is_not_given_up_because…`, two of them, which catch the planted bugs `renamed-drive-passes-for-replaced` and `failed-recovery-gives-a-drive-up`. Both of the tester's scripts were then kept.
 
 **A tester of the fix** lost the block again, in 5 runs of 5, by resetting one connection (`late-drive-given-up-after-a-reset`). A manager then did not hear the shard with the late slot, so every slot that it heard of was known.
-Each report now says how many shards its server has, and all must be heard. That changed the wire protocol. The planted bug is `unheard-shard-has-no-drive`.
+Each report now says how many shards its server has, and all must be heard. That changed the wire protocol. The planted bug is `unheard-shard-has-no-drive`. Another tester then kept the block through 36 resets.
 
 A server that is started without a late drive's slot in its list has been told that the drive is gone. If a neighbour has that drive's name too, it counts as replaced.

@@ -16,3 +16,5 @@ Gateways could have reported their clients' certificates instead. That would be 
 
 **The cost.** Where there are clients over TCP, a rotation takes one more command, and it is the operator who must know that they have been started anew. A guest that must not stop has to be migrated, since QEMU cannot be given a new certificate.
 A client of a snapshot's export is not looked for. It must dial again with its new files.
+
+**A tester of the fix** found that the changed story could end without having revoked anything. It now ends only with a `revoke --superseded` that succeeds, as it did before.

@@ -167,10 +167,13 @@ def rotation(w):
     w.cluster.must("credential", "rotate", w.random.choice(["--all", "--authority"]))
     w.dwell(2)
     # These guests, unlike QEMU, read their files at each dial. So they need none of the old ones that the command names.
-    refusal = w.cluster.insist("credential", "revoke", "--superseded", done=["NBD clients over TCP"]).stderr
-    while advice := re.search(r"`holdfast (credential revoke [0-9a-f ]+)`", refusal):
+    for _ in range(2):
+        outcome = w.cluster.insist("credential", "revoke", "--superseded", done=["NBD clients over TCP"])
+        if outcome.returncode == 0:
+            return
+        advice = re.search(r"`holdfast (credential revoke [0-9a-f ]+)`", outcome.stderr)
         w.cluster.insist(*advice[1].split())
-        refusal = w.cluster.insist("credential", "revoke", "--superseded", done=["NBD clients over TCP"]).stderr
+    w.cluster.insist("credential", "revoke", "--superseded")
 
 
 @story

@@ -310,7 +310,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::KeepsOldCopy => status.warn(
             format!("An old copy is kept in {named}, because it may have blocks that the others lack."),
-            format!("{} If it is gone for good, `holdfast remove` gives it up.", bring_back()),
+            format!("{} If it is gone for good, `holdfast remove --give-up-blocks` gives it up.", bring_back()),
         ),
         Verdict::WaitsForLimper => status.warn(
             format!(

@@ -76,7 +76,7 @@ pub fn examine(view: View, status: &mut Status) {
                 format!("Volume {volume} cannot read the 4K at {at}, but a drive that is away may have it."),
                 format!(
                     "Bring back {}, and leave that data alone. Only if that cannot be done, `holdfast \
-                     remove` gives a drive up.",
+                     remove --give-up-blocks` gives a drive up.",
                     name(view, missed)
                 ),
             );

@@ -22,7 +22,7 @@ pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
         if copies_left == 0 && may_have_lost_blocks {
             status.notes.push(format!(
                 "Every copy on {place} has been replaced, but it may have blocks that the others \
-                 lack. `holdfast remove` gives those up."
+                 lack. `holdfast remove --give-up-blocks` gives those up."
             ));
         } else if copies_left == 0 {
             status.notes.push(format!("Nothing is left on {place}. `holdfast remove` retires it."));

@@ -281,6 +281,20 @@ fn a_drive_that_was_let_go_while_dark_is_released_only_once_three_copies_serve()
 }
 
 #[test]
+fn a_drive_that_was_let_go_is_not_called_spare_while_its_groups_copies_are_away() {
+    let (mut world, _, group) = let_go_while_dark();
+    let place = Place { kind: PlaceKind::Server, name: "server0".to_owned() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(5);
+    assert!(!world.status(0).drains[0].may_have_lost_blocks);
+    for server in servers_counted_in(&world, group) {
+        world.servers[server].up = false;
+    }
+    world.run(5);
+    assert!(world.status(0).drains[0].may_have_lost_blocks);
+}
+
+#[test]
 fn a_copy_that_was_let_go_is_released_only_once_another_has_been_read_in_full() {
     let (mut world, _, group) = let_go_while_dark();
     (world.servers[0].up, world.script.slow_verification) = (true, true);

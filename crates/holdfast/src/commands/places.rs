@@ -48,6 +48,9 @@ pub struct Remove {
     #[arg(long, value_parser = parse_duration)]
     timeout: Option<Duration>,
     /// Go on even if it may have the last good copy of some blocks, which are then lost for ever.
+    // Lets a removal end although a block is missed; there is no gain to measure. Off because the
+    // drive may yet bring that block back. Give it when the drive is gone for good. See
+    // journal/bug-first-removal-gives-blocks-up.md.
     #[arg(long)]
     give_up_blocks: bool,
 }

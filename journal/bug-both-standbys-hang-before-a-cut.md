@@ -1,6 +1,6 @@
 # Both standbys hung before a cut, and one dead server then needed an operator
 
-Promise L3.
+Promise L3. **It is [still open](#a-running-limper-still-stays-out) in two cases beside a limping drive.**
 
 **How it showed.** In the outside check's story `cut-offs-in-turn`, the drives of one rack and of one more server hung a second before a power cut. Another server did not return. One group then waited for
 `trust-survivor`, although five servers of six were running.
@@ -56,6 +56,7 @@ We did not make the limping copy the witness, although that would need no catch-
 A copy that gets stuck again and again costs a pause of 1.8 s after each rest, which grows to 14 s. No format changed.
 
 **What is left.** While the limping copy is behind, stuck or resting, it is no better than a drive that is away. The group then goes on from two drives, as above.
+The review found [two cases](#a-running-limper-still-stays-out) in which it does so although the limping drive could serve.
 
 **Tests.** The story `standbys-hang-beside-a-limp` failed in 4 runs of 4 before, and in 0 of 8 after.
 
@@ -67,3 +68,38 @@ A copy that gets stuck again and again costs a pause of 1.8 s after each rest, w
 | `a_copy_that_was_just_counted_is_kept_if_the_config_changes_before_it_is_activated` | `unwritten-epoch-drops-a-copy` |
 
 The last used to expect that a copy is dropped if it missed an epoch in which nothing was written. It now expects that only if something was.
+The review found that this had made it less strict: it passed without the older rule, which keeps a copy that caught up in the config before it was counted. It now has a case that only that rule
+satisfies, in which the copy caught up in the first round of that config and the last write is from the second.
+
+## A running limper still stays out
+
+**This is open**, and breaks promise L3. A tester who had not written the fix above found it while trying to break that fix.
+
+**How it showed.** On real processes, a drive was put on probation and the spare drives hung. Then the power was cut, and one server did not return. Groups needed `trust-survivor`, because they had
+been saving to two drives while the limping one ran. No data was lost.
+
+| Cluster | Runs that failed |
+|---|--:|
+| Four servers, and the limping one restarts before the cut | 3 of 3 |
+| The same, on the build before the fix | 1 of 1 |
+| Four servers, with no restart | 0 of 2 |
+| Six servers, once with the restart and once without | 2 of 2 |
+| No drive limps | 0 of 2 |
+
+So the old build fails too: the fix did not cause this, but is incomplete.
+
+**The causes.** There are two, each with a test in `prepare_round/tests.rs`. Each test first shows that the group takes the third drive when that one condition is absent.
+
+| Cause | Test |
+|---|---|
+| The limping drive is not a member, so there is no copy to call back. Nor is it made a witness: `witnesses_for` passes over a standby that is excused, and `offer_more` offers only drives that are in service. | `known_bug_a_running_limper_stays_out_if_it_is_a_standby` |
+| It is a member, but the only standby has been made a member too. `limper_to_call_back` then takes the group for one with no standby at all, which leaves a limping copy out on purpose. | `known_bug_a_running_limper_stays_out_if_the_only_standby_has_become_a_member` |
+
+The tester inferred the second from the code and the logs. Its test shows that the code does this, but not that it is what happened in those runs. No test covers the part of `offer_more`.
+
+**No fix was tried.** It would change how a group chooses its drives, and there was no time left to have that reviewed.
+
+**What else the review found.**
+- In 6 runs of random limps, hangs and cuts, with 39 rounds between them, no saved data was lost and no read was stale. In 16 of those rounds, service waited for over 12 s while one server stayed away after the cut.
+- In the simulator, 0 of 1,504 fresh seeds from 460000000 failed.
+- One lead was not run. `is_unwitnessed` ignores excused drives, so a drop of one that leaves no witness is not held back for more standbys to be offered.

@@ -292,6 +292,13 @@ mod tests {
         assert_eq!(verdict(3, 3), Verdict::Proceed { authority: A });
         assert_eq!(verdict(2, 2), Verdict::Proceed { authority: A }, "nothing was written since");
         assert_eq!(verdict(2, 3), Verdict::Recount { counted: vec![A, B] });
+
+        // It caught up in the config before it was counted, although not in that config's last round.
+        let head = Epoch { config: 3, round: 2 }.at(5);
+        let voter = ReplicaInfo { activated: epoch(4), head, ..at(5) };
+        let joiner = ReplicaInfo { caught_up_in: epoch(3), ..at(5) };
+        let verdict = judge(&record, &[(A, &voter), (B, &voter), (C, &joiner)]);
+        assert_eq!(verdict, Verdict::Proceed { authority: A });
     }
 
     #[test]

@@ -249,3 +249,44 @@ fn a_recruit_is_counted_without_waiting_for_the_dead_copy_in_its_rack() {
     }
     assert_eq!(round.witnesses_for(&mut it.cx(), &counted, None, &[]), Some(vec![]));
 }
+
+/// The counted copies and the witnesses that `A` and `B` go on with, if `limper` is the only other drive
+/// that answers. It has missed no write, and the rest have hung.
+fn crew_beside(limper: DriveId, record: &GroupRecord) -> Vec<DriveId> {
+    let mut it = Fixture::new(record.clone());
+    let mut round = PrepareRound::start(&mut it.cx(), Question::Prepare(EPOCH));
+    record.drives().for_each(|drive| round.record_unavailable(drive));
+    let info = ReplicaInfo { caught_up_in: EPOCH, ..ReplicaInfo::default() };
+    round.record(Answer { info, ..answer(limper) });
+    // The copies are asked a second time if a standby is silent.
+    let crew = (0..2).find_map(|_| {
+        [A, B].into_iter().for_each(|drive| round.record(answer(drive)));
+        round.crew_for(&mut it.cx(), vec![A, B], &[])
+    });
+    let (counted, witnesses) = crew.expect("the group still waits");
+    [counted, witnesses].concat()
+}
+
+/// `C` has hung, and so has its witness `W`. Managers have excused the other standby, because it limps.
+#[test]
+#[should_panic(expected = "writes reach only two drives")]
+fn known_bug_a_running_limper_stays_out_if_it_is_a_standby() {
+    let (mut record, limper) = (record(&[A, B], &[W]), DriveId(5));
+    record.standbys.push(limper);
+    assert_eq!(crew_beside(limper, &record), [A, B, limper]);
+    record.excused.push(limper);
+    assert_eq!(crew_beside(limper, &record), [A, B, limper], "writes reach only two drives");
+}
+
+/// `C` is on probation. The only standby has hung, and has been made a member, so the group passes for
+/// one in a cluster of three drives.
+#[test]
+#[should_panic(expected = "writes reach only two drives")]
+fn known_bug_a_running_limper_stays_out_if_the_only_standby_has_become_a_member() {
+    let (on_probation, excused) = (Some(C), vec![C]);
+    let mut record = GroupRecord { on_probation, excused, ..record(&[A, B], &[]) };
+    assert_eq!(crew_beside(C, &record), [A, B, C]);
+    let rack = holdfast_map::RackId(W.0);
+    record.members.push(holdfast_map::Member { drive: W, rack, ..record.members[2] });
+    assert_eq!(crew_beside(C, &record), [A, B, C], "writes reach only two drives");
+}

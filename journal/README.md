@@ -316,6 +316,8 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A visitor's reads ignored the volume's limit, and the owner's guest paid](bug-limit-at-visitor.md)
 - [A deleted snapshot's URI read the next snapshot of that name](bug-old-uri-reads-another-snapshot.md)
 - [A drive whose read errors pass is erased with the last copy](bug-read-errors-pass-too-late.md)
+- [A merge or a flattening turned a read error into lost data](bug-merge-makes-read-errors-final.md)
+- [Status said to overwrite a block whose read errors had passed](bug-status-keeps-a-passed-read-error.md)
 - [A deposed QEMU aborted when it redialled into a smaller volume](bug-smaller-namesake-aborts-qemu.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)

@@ -14,6 +14,7 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import advice_stories  # noqa: F401 (importing a file adds its stories to STORIES)
+import boot_stories  # noqa: F401
 import clock_stories  # noqa: F401
 import copy_stories  # noqa: F401
 import cut_off_stories  # noqa: F401
@@ -72,6 +73,10 @@ def arguments():
     # default is recorded. Give it in some of the random runs, as half did in
     # journal/independent-check.md.
     parser.add_argument("--second-fault", action="store_true", help="keep something else wrong in each round")
+    # Makes drives wait 10 s at each start, as after a real power cut. It is off because it needs root
+    # and makes rounds longer. Give it in some of the random runs; see
+    # journal/bug-opening-drive-passes-for-absent.md.
+    parser.add_argument("--boots", action="store_true", help="a new boot id at each start of a server; needs root")
     parser.add_argument("--unaligned", type=float, default=0.2, help="share of requests that cut across blocks")
     parser.add_argument("--snapshots", type=int, default=8, help="how many each tenant keeps")
     parser.add_argument("--scattered-mib", type=int, default=4, help="data of the tenant who scatters it")
@@ -182,7 +187,7 @@ def main():
     settings += ["gateway.lanes=2", f"manager.rebuild-grace={options.rebuild_grace}", *options.set]
     methods = ["fua", "barrier"] if options.sync_method == "mixed" else [options.sync_method]
     settings = [f"--set={setting}" for setting in settings]
-    cluster = Cluster(folder, [*shape, *drives, *settings], methods, options.drive_kind)
+    cluster = Cluster(folder, [*shape, *drives, *settings], methods, options.drive_kind, options.boots)
     world = World(cluster, network, options.seed, options.pause, options.unaligned)
     try:
         run(world, options)

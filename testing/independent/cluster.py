@@ -21,6 +21,9 @@ EXISTS, GONE = ["already"], ["there is no volume named", "there is no snapshot",
 
 # `local up` gives all gateways the same settings, and only the first is to listen on TCP.
 GATEWAY_WRAPPER = """case "$*" in *gateway1.toml*) set -- "$@" --nbd-listen %s:%d ;; esac; exec "$@" """
+# Runs a server as on a machine that has just booted. %s is a folder for the boot ids.
+BOOT_WRAPPER = """id=$(mktemp %s/boot-id.XXXXXX) && cat /proc/sys/kernel/random/uuid >"$id" &&
+exec unshare --mount sh -c 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"' "$id" "$@" """
 
 
 class Stuck(Exception):
@@ -44,7 +47,7 @@ def tls_context(*credential):
 
 
 class Cluster:
-    def __init__(self, folder, options, sync_methods, drive_kind):
+    def __init__(self, folder, options, sync_methods, drive_kind, boots=False):
         self.folder = Path(folder) / "cluster"
         self.has_real_drives = drive_kind != "sim"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
@@ -55,6 +58,9 @@ class Cluster:
         wrapper = Path(folder) / "gateway.sh"
         wrapper.write_text(GATEWAY_WRAPPER % self.nbd_address)
         options = [*options, f"--set=server.sync-method={sync_methods[0]}", f"--role-exec=gateway=sh {wrapper}"]
+        if boots:
+            (Path(folder) / "boot.sh").write_text(BOOT_WRAPPER % folder)
+            options.append(f"--role-exec=server=sh {folder}/boot.sh")
         self.must("local", "up", "--dir", self.folder, "--drive-kind", drive_kind, "--detach", *options)
         self.read_layout()
 

@@ -29,6 +29,7 @@ mod limps;
 mod manager;
 mod map_rebuild;
 mod mirror;
+mod openings;
 mod peers;
 pub mod synthetic;
 mod twins;

@@ -24,7 +24,8 @@ const TIE_LASTS: Duration = Duration::from_secs(3);
 /// drive would vote it out as fast as the others vote it in.
 pub fn review(view: View, config: &Config, age: Duration) -> Option<Edit> {
     let map = view.map;
-    let is_overdue = |drive| view.absent_for(drive).min(age) >= config.rebuild_grace;
+    let is_overdue =
+        |drive| age >= config.rebuild_grace && view.is_overdue(drive, config.rebuild_grace);
     let mut next = elect(view, &map.notices.given_up, is_overdue);
     let is_up = |drive| view.is_up(drive);
     let is_just_gone_dark =
@@ -107,7 +108,8 @@ pub fn give_up(view: View, drives: &BTreeSet<DriveId>) -> Option<Edit> {
 pub fn without_gone_drives<T>(view: View, step: Step<T>) -> Step<T> {
     match step {
         Step::Edit(edit) if !view.has_quorum(Quorum::Read) => {
-            let gone = view.map.drives.keys().copied().filter(|&it| view.is_gone(it));
+            let gone =
+                view.map.drives.keys().copied().filter(|&it| is_gone_from_everywhere(view, it));
             Step::Edit(edit.and(give_up(view, &gone.collect()).unwrap_or_default()))
         }
         step => step,
@@ -121,5 +123,9 @@ pub fn found_gone_since_a_decision(view: View) -> BTreeSet<DriveId> {
     }
     let groups = view.map.groups.values().filter(|it| rivals::has_operators_word(it));
     let overruled = groups.flat_map(|group| &group.overruled).map(|it| it.drive);
-    overruled.filter(|&it| view.is_gone(it)).collect()
+    overruled.filter(|&it| is_gone_from_everywhere(view, it)).collect()
+}
+
+fn is_gone_from_everywhere(view: View, drive: DriveId) -> bool {
+    view.is_gone(drive) && view.opening_anywhere(drive).is_none()
 }

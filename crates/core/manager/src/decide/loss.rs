@@ -107,6 +107,7 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
         let has_settled = view.is_serving(group) || view.stall(id).is_some();
         match doubt(view, group) {
             Some(Doubt::Survivor(drive)) if group.trusted != Some(drive) => {
+                check_none_is_opening(view, group)?;
                 let (config, trusted) = (group.config + 1, Some(drive));
                 let mut next = GroupRecord { config, trusted, ..group.clone() };
                 // Its report may be of the last config, but a stalled group's heads stand still.
@@ -144,6 +145,15 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
 /// The members and witnesses that nobody can ask whether they have more than those that go on.
 fn away(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
     group.drives().filter(move |&drive| group.may_hold_blocks(drive) && !view.is_up(drive))
+}
+
+/// An operator overrules only drives that are known to be away.
+fn check_none_is_opening(view: View, group: &GroupRecord) -> Result<(), Error> {
+    let mut drives = away(view, group).chain(group.let_go.iter().copied());
+    drives.find_map(|drive| view.opening_anywhere(drive)).map_or(Ok(()), |opening| {
+        let why = format!("{} lacks a drive that may be returning. {}", group.id, opening.advice());
+        Err(ErrorKind::Unavailable.because(why))
+    })
 }
 
 /// A record has room for only so many names, and only those of drives that an operator has removed make
@@ -233,6 +243,7 @@ pub fn accept(
         let group = find(view, id)?;
         if group.history_from <= *first_configs.entry(id).or_insert(group.config) {
             check_is_lost(view, group, request)?;
+            check_none_is_opening(view, group)?;
             pending.insert(id, group);
         }
     }

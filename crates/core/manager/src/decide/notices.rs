@@ -42,7 +42,7 @@ pub fn drain(view: View, place: &Place, seen: Option<Revision>) -> Outcome {
 }
 
 fn is_dead(view: View, drive: DriveId) -> bool {
-    !view.is_up(drive) && view.absent_for(drive) >= DEAD_AFTER
+    !view.is_up(drive) && view.is_overdue(drive, DEAD_AFTER)
 }
 
 /// Also lets back what has limped there, and undoes the removal of the whole place. A part that was removed by itself stays so: it may

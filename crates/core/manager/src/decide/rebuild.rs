@@ -130,6 +130,7 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
         return false;
     };
     let is_gone = |drive| match (view.condition(drive), view.map.duty(drive)) {
+        _ if view.opening_anywhere(drive).is_some() => false,
         (DriveCondition::Failed | DriveCondition::Replaced, _) => true,
         (DriveCondition::Up, _) | (_, Duty::Maintenance) => false,
         _ => view.absent_for(drive) >= config.rebuild_grace,
@@ -144,8 +145,8 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
 fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
     let Some(Stall::SurvivorIsDamaged { missing, .. }) = view.stall(group.id) else { return false };
     // A drive can be removed only once its groups serve without it, so a drain must do.
-    let is_drained =
-        |drive| view.map.notices.drained_while_away.contains(&drive) && !view.is_up(drive);
+    let is_away = |drive| !view.is_up(drive) && view.opening_anywhere(drive).is_none();
+    let is_drained = |drive| view.map.notices.drained_while_away.contains(&drive) && is_away(drive);
     // One that has failed to open may only be late.
     missing.iter().all(|&drive| erasure::is_given_up(view, drive) || is_drained(drive))
 }
@@ -154,7 +155,10 @@ fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
 fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord) -> bool {
     let is_gone = |drive| {
         let is_long_away = !view.is_up(drive) && view.absent_for(drive) >= config.rebuild_grace;
-        erasure::is_given_up(view, drive) || (is_long_away && view.map.is_leaving(drive))
+        erasure::is_given_up(view, drive)
+            || (is_long_away
+                && view.map.is_leaving(drive)
+                && view.opening_anywhere(drive).is_none())
     };
     let mut old = group.members.iter().filter(|it| it.was_counted && it.counted_since.is_none());
     let is_owed = || view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some());
@@ -304,9 +308,14 @@ fn is_written_off(
                 || view.copy(group, member.drive) == Some(&CopyState::LeftAlone)
                 || has_no_room_to_return(view, group, member)
         }
-        DriveCondition::Failed | DriveCondition::Replaced => true,
+        // Devices can change names at a boot, so what is in its slot may be a neighbour.
+        DriveCondition::Failed | DriveCondition::Replaced
+            if !view.may_be_opening_at_home(member.drive) =>
+        {
+            true
+        }
         // This manager may be the one that is cut off, so the group must miss the drive too.
-        DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {
+        _ => {
             let absent = view.absent_for(member.drive);
             let soon = absent >= config.urgent_grace.min(config.rebuild_grace);
             match (view.stall(group.id), view.map.duty(member.drive)) {
@@ -319,7 +328,7 @@ fn is_written_off(
                 _ if member.counted_since.is_some() => false,
                 (_, Duty::Maintenance) => false,
                 (_, Duty::Draining | Duty::Removed) => soon,
-                _ => absent >= config.rebuild_grace,
+                _ => view.is_overdue(member.drive, config.rebuild_grace),
             }
         }
     }

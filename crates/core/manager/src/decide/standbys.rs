@@ -233,7 +233,7 @@ fn is_usable(view: View, config: &Config, group: &GroupRecord, drive: DriveId) -
             // This manager may be the one that is cut off, so the drive's groups must miss it too.
             let is_counted = view.map.groups_on(drive).any(|id| view.map.groups[&id].counts(drive));
             is_counted
-                || view.absent_for(drive) < config.rebuild_grace
+                || !view.is_overdue(drive, config.rebuild_grace)
                 || view.map.is_in_maintenance(drive)
         }
     }

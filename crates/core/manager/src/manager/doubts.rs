@@ -23,6 +23,7 @@ use crate::diagnosis;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Refusal, Topic};
+use crate::openings::LONG_WAIT;
 
 /// A drive that still wants to enrol asks again long before this.
 const ENROLMENT_LIFE: Duration = Duration::from_secs(2);
@@ -241,6 +242,7 @@ impl Manager {
                     "the manager has not yet had time to hear from the drives; try again in a few seconds",
                 ));
             }
+            self.check_none_is_opening(now)?;
             tracing::warn!("an operator has confirmed the map in the place of the drives");
             self.confirm(now);
             silent = self.confirmation.unheard.clone();
@@ -248,6 +250,7 @@ impl Manager {
         if let Some(why) = self.hindrance(now) {
             return Err(ErrorKind::Unavailable.because(why));
         }
+        self.check_none_is_opening(now)?;
         let view = self.view(now);
         // After a power cut, those that run have been waiting for this very confirmation in order to start.
         let is_starting = |it: &DriveId| view.condition(*it) == DriveCondition::Starting;
@@ -260,6 +263,15 @@ impl Manager {
             .filter(|it| !(heard.contains_key(it) && is_starting(it)));
         silent.extend(drives.filter(|&it| view.absent_for(it) >= LISTENING_BEFORE_OVERRULING));
         Ok(silent)
+    }
+
+    /// A drive that is still opening is not silent: it has yet to give its word.
+    fn check_none_is_opening(&self, now: Time) -> Result<(), Error> {
+        self.fleet.openings.unknown(now, LONG_WAIT).map_or(Ok(()), |opening| {
+            let why =
+                format!("not every drive has said which map it has seen. {}", opening.advice());
+            Err(ErrorKind::Unavailable.because(why))
+        })
     }
 
     fn confirm(&mut self, now: Time) {
@@ -326,7 +338,11 @@ impl Manager {
             Some(refusal) => diagnosis::refused(refusal),
             None if self.session.awaits_confirmation(now) => {
                 let least = self.tallies(now).iter().map(Tally::percent_present).min();
-                diagnosis::unconfirmed(least.unwrap_or(0))
+                let mut problem = diagnosis::unconfirmed(least.unwrap_or(0));
+                if let Some(opening) = self.fleet.openings.unknown(now, LONG_WAIT) {
+                    problem.remedy = format!("{}. Start any server that is off.", opening.advice());
+                }
+                problem
             }
             None => diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()),
         }

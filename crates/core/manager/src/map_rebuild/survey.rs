@@ -19,6 +19,7 @@ use holdfast_wire::peer::Fence;
 use super::groups::FoundGroups;
 use crate::fleet::View;
 use crate::mirror::{Key, Record, read_entry};
+use crate::openings::{LONG_WAIT, Opening, SHORT_WAIT};
 
 const MOST_QUESTIONS_OUT: usize = 128;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -52,6 +53,8 @@ pub struct Survey {
     /// When each was first and last asked.
     asked: BTreeMap<(DriveId, Question), (Time, Time)>,
     last_news: Time,
+    /// What to do about the drive whose opening holds up the roll call.
+    advice: Option<String>,
     review_at: Time,
 }
 
@@ -83,6 +86,7 @@ impl Survey {
             unasked: VecDeque::new(),
             asked: BTreeMap::new(),
             last_news: now,
+            advice: None,
             review_at: now,
         }
     }
@@ -92,9 +96,12 @@ impl Survey {
     }
 
     pub fn progress(&self) -> String {
-        match &self.readings {
-            None => format!("{} drives have answered", self.drives.len()),
-            Some(left) => format!("the catalogs of {} groups are still to be read", left.len()),
+        match (&self.readings, &self.advice) {
+            (None, None) => format!("{} drives have answered", self.drives.len()),
+            (None, Some(advice)) => format!("{} drives have answered. {advice}", self.drives.len()),
+            (Some(left), _) => {
+                format!("the catalogs of {} groups are still to be read", left.len())
+            }
         }
     }
 
@@ -142,10 +149,8 @@ impl Survey {
 
     /// Asks every drive that is reported, and goes on to the catalogs when no more are to be expected.
     fn call_the_roll(&mut self, view: View) {
-        let mut is_any_opening = false;
         for (shard, report) in view.reports() {
             for bay in &report.drives {
-                is_any_opening |= bay.drive.is_none() && bay.state == DriveState::Starting;
                 let can_answer = matches!(bay.state, DriveState::Up | DriveState::Starting);
                 let drive = bay.drive.filter(|it| can_answer && !self.silent.contains(it));
                 if let Some(drive) = drive.filter(|it| !self.shards.contains_key(it)) {
@@ -159,8 +164,12 @@ impl Survey {
         }
         let (found, quiet) = (FoundGroups::provisional(&self.drives), view.now - self.last_news);
         let is_everyone_here = found.absent.is_empty() && view.listened_for() >= ROLL_CALL / 2;
-        let is_enough =
-            found.are_all_certain() && found.holes().next().is_none() && !is_any_opening;
+        let is_enough = found.are_all_certain() && found.holes().next().is_none();
+        let wait = if is_enough { SHORT_WAIT } else { LONG_WAIT };
+        self.advice = view.fleet.openings.unknown(view.now, wait).map(Opening::advice);
+        if self.advice.is_some() {
+            return;
+        }
         if quiet >= PATIENCE || (is_enough && (is_everyone_here || quiet >= ROLL_CALL)) {
             self.begin_readings(found);
         }

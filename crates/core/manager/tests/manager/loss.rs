@@ -19,7 +19,7 @@ pub fn accept(groups: &[GroupId]) -> AcceptLoss {
     AcceptLoss { groups: groups.to_vec(), ..AcceptLoss::default() }
 }
 
-fn trust(groups: &[GroupId]) -> Request {
+pub fn trust(groups: &[GroupId]) -> Request {
     Request::TrustSurvivors(TrustSurvivors { groups: groups.to_vec() })
 }
 

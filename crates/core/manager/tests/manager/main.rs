@@ -18,6 +18,7 @@ mod loss;
 mod map;
 mod map_rebuild;
 mod old_maps;
+mod openings;
 mod rebuild;
 mod repeats;
 mod returns;

@@ -285,6 +285,7 @@ impl Server {
             layer_tasks.map(|(group, layer_task)| ToManager::LayerTaskDone { group, layer_task }),
         );
         let unenrolled = (0..self.bays.len()).filter(|&it| self.bays[it].known_starts.is_none());
+        let unenrolled = unenrolled.filter(|&it| self.bays[it].is_open);
         requests.extend(unenrolled.map(|index| ToManager::Enrol(self.enrolment(index))));
         let is_ours = |drive| self.bays.iter().any(|bay| bay.drive == drive);
         let led = self.routes.values().map(|it| &it.record).filter(|it| is_ours(it.primary));

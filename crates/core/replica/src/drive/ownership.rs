@@ -27,6 +27,9 @@ const RENEW_AFTER: Duration = Duration::from_secs(1);
 const LEASE: Duration = Duration::from_secs(5);
 /// The rest is for writes that the former owner sent in the last moment of its lease.
 const CLAIM_WAITS: Duration = Duration::from_secs(10);
+/// A claim whose write fails or is lost is made again this often. There must be an end, or two servers
+/// could take turns for ever.
+const MOST_REPEATS: u8 = 2;
 /// Whatever else is written there can only make a server wait.
 const DOOR_ADDRESS: u64 = PROBE_ADDRESSES.start;
 /// Beyond any of a store's own tags.
@@ -78,6 +81,8 @@ enum Phase {
     Ousted,
     /// It cannot tell whether it has been ousted.
     Lapsed,
+    /// Its writes leave the mark as it was.
+    Unmarked,
 }
 
 pub struct Ownership {
@@ -91,6 +96,9 @@ pub struct Ownership {
     /// When the drive was last known never to have been opened.
     was_new_at: Option<Time>,
     has_changed_hands: bool,
+    /// The mark that its claim was to overwrite. After a boot that is its own, from another place.
+    found: Option<Mark>,
+    repeats: u8,
 }
 
 impl Ownership {
@@ -103,6 +111,8 @@ impl Ownership {
             lease_ends: None,
             was_new_at,
             has_changed_hands: false,
+            found: None,
+            repeats: 0,
         }
     }
 
@@ -121,6 +131,12 @@ impl Ownership {
             return Some(
                 "it failed a read and then hung, so another server may have used it meanwhile. \
                  Check the kernel log, then restart its server or replace it",
+            );
+        }
+        if self.phase == Phase::Unmarked {
+            return Some(
+                "it does not keep its owner's mark. Its writes fail or are lost, unless a second \
+                 machine is writing to it. Check the kernel log, then restart its server or replace it",
             );
         }
         (self.phase == Phase::Ousted && self.next.is_none() && self.sent.is_none()).then_some(
@@ -225,12 +241,16 @@ impl Ownership {
     fn judge(&mut self, mark: Option<Mark>, sent_at: Time, now: Time) -> Option<(Step, Time)> {
         let me = self.me;
         let is_mine = [Some(Mark::Held(me)), Some(Mark::Taken(me))].contains(&mark);
+        let is_unchanged = match self.phase {
+            Phase::Claiming => mark == self.found,
+            _ => self.lease_ends.is_none() && mark == Some(Mark::Claimed(me)),
+        };
         let (phase, write) = match (self.phase, mark) {
             (Phase::Arriving | Phase::Knocked | Phase::Owning, _) if is_mine => {
                 (self.phase, self.lease_ends) = (Phase::Owning, Some(sent_at + LEASE));
                 return Some((Step::Read, sent_at + RENEW_AFTER));
             }
-            // A claim that has been ruined, or was never written, is made again.
+            // A claim that has been ruined is made again.
             (phase, _)
                 if matches!(phase, Phase::Arriving | Phase::Knocked)
                     || is_mine
@@ -238,12 +258,19 @@ impl Ownership {
             {
                 assert!(self.lease_ends.is_none(), "a drive that is in use is not claimed again");
                 tracing::info!("a drive may be another server's; waiting 10 s for it to let go");
+                self.found = mark;
                 (Phase::Claiming, Some(Mark::Claimed(me)))
             }
             (Phase::Claiming, Some(Mark::Claimed(claimant))) if claimant == me => {
                 self.has_changed_hands = true;
                 (Phase::Owning, Some(Mark::Held(me)))
             }
+            // So is one that was never written, which is no sign of another server.
+            _ if is_unchanged && self.repeats < MOST_REPEATS => {
+                self.repeats += 1;
+                (Phase::Claiming, Some(Mark::Claimed(me)))
+            }
+            _ if is_unchanged => (Phase::Unmarked, None),
             // That server has written beside this one, so it must not go on either.
             (Phase::Owning, Some(Mark::Taken(_))) => (Phase::Ousted, Some(Mark::Claimed(me))),
             _ => (Phase::Ousted, None),

@@ -480,3 +480,41 @@ fn known_bug_a_server_that_found_a_device_blank_takes_it_if_the_first_mark_is_ze
     let rig = Rig::zeroed_as_both_start();
     assert_ne!(rig.open(), [true; 2], "both servers have the device open");
 }
+
+/// The first server's machine boots, and its drive loses or fails these writes of the mark, counted from 0.
+fn boot_with_bad_writes(faults: Faults, is_bad: impl Fn(usize) -> bool) -> Rig {
+    let (mut rig, mut writes) = (Rig::in_use(), 0..);
+    rig.servers[0] = shard_at("a", [127, 0, 0, 1], 1, &Claims::default(), 0);
+    rig.servers[0].add_drive("shared".into(), BLOCKS, Default::default());
+    for _ in 0..35 * TURNS_A_SECOND {
+        rig.now = rig.now + TURN;
+        let Some(request) = rig.next_request(0) else { continue };
+        if matches!(request.operation, Operation::Write { block: OWNER_ADDRESS, .. })
+            && writes.next().is_some_and(&is_bad)
+        {
+            let mut nowhere = SimDrive::new(BLOCKS, SimConfig::default());
+            nowhere.set_faults(faults.clone());
+            nowhere.submit(rig.now, request);
+            let completion = blocking::wait(&mut nowhere, &mut rig.now).unwrap();
+            rig.servers[0].handle_completion(rig.now, Bay(0), completion);
+        } else {
+            rig.carry_out(0, request);
+        }
+    }
+    rig
+}
+
+#[test]
+fn a_claim_that_is_not_written_after_a_boot_blames_no_other_server() {
+    for faults in [Faults::default(), Faults::dead()] {
+        for bad in 0..2 {
+            let rig = boot_with_bad_writes(faults.clone(), |write| write == bad);
+            assert!(rig.open()[0], "write {bad} cost the drive");
+        }
+        let state = &boot_with_bad_writes(faults, |_| true).servers[0].report().drives[0].state;
+        assert!(
+            matches!(state, DriveState::Failed(why) if why.contains("writes fail")),
+            "{state:?}"
+        );
+    }
+}

@@ -329,6 +329,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
 - [A server took a namesake's mark, or a ruined one, for its own](bug-mark-is-not-proved-ones-own.md)
+- [A drive that was still opening passed for absent](bug-opening-drive-passes-for-absent.md)
 - [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
 - [A command that a rebuild could undo did not say so](bug-unsaved-command-does-not-say-so.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)

@@ -17,7 +17,8 @@ They were left over from [the earlier fixes for a shared device](bug-two-servers
   process can listen there. So whoever wrote that mark has ended. A server that cannot read its place draws one at random, and so always waits.
 - A drive is taken without a wait only if its mark reads as zeros, and its superblock showed in the last 5 s that it had never been opened.
 - An owner treats a ruined mark as it did an unreadable one. It writes it again while its lease lasts, and gets no lease from it.
-- A claimant that finds its claim ruined, or never written, claims again. It used to give the drive up, which more starts would now have risked.
+- A claimant that finds its claim ruined claims again. It used to give the drive up, which more starts would now have risked. This entry first said the same of a claim that
+  was never written. After a boot that was untrue, until [a later fix](bug-opening-drive-passes-for-absent.md).
 
 **What was weighed.**
 
@@ -48,7 +49,16 @@ Tests that fill a store by hand now begin with a drive that bears their server's
 - A drive needs a restart if its mark is ruined when its lease has run out, as after a pause of 5 s. That was already so for an unreadable mark.
 - The format is the same. An older program takes the new mark for another server's, and waits.
 
-The simulator's servers keep their place through a power cut, as do real processes on one machine. So only `shared_device::` waits as a booted machine does.
+The simulator's servers keep their place through a power cut, as do real processes on one machine. So at first only `shared_device::` waited as a booted machine does.
+The independent check now has `--boots`, and four stories that use it.
+
+**The review.** A tester who had not written the fix attacked it, and gave the servers a new boot id at each start.
+
+- The tests that the fix altered are as strict as before.
+- With new boot ids, 0 of 18 stories and 0 of 17 rounds of the independent check failed.
+- Guests were served 10.6 to 10.8 s after a site's restart.
+- No device was shared in those runs, so they test the wait and not what it protects.
+- The wait had caused [four regressions](bug-opening-drive-passes-for-absent.md), which the list of costs above missed. One served old data.
 
 **What remains.** Two servers that [start together on a new device](bug-two-servers-share-a-device.md#other-ways-to-share-a-device), and [a write that is held up](bug-two-servers-share-a-device.md#a-write-that-is-held-up).
 Two virtual machines that are resumed from one image of memory have one boot id, and may even have one running server. None of this has run on a real shared device.

@@ -493,7 +493,7 @@ fn boot_with_bad_writes(faults: Faults, is_bad: impl Fn(usize) -> bool) -> Rig {
             && writes.next().is_some_and(&is_bad)
         {
             let mut nowhere = SimDrive::new(BLOCKS, SimConfig::default());
-            nowhere.set_faults(faults.clone());
+            nowhere.set_faults(faults);
             nowhere.submit(rig.now, request);
             let completion = blocking::wait(&mut nowhere, &mut rig.now).unwrap();
             rig.servers[0].handle_completion(rig.now, Bay(0), completion);
@@ -508,7 +508,7 @@ fn boot_with_bad_writes(faults: Faults, is_bad: impl Fn(usize) -> bool) -> Rig {
 fn a_claim_that_is_not_written_after_a_boot_blames_no_other_server() {
     for faults in [Faults::default(), Faults::dead()] {
         for bad in 0..2 {
-            let rig = boot_with_bad_writes(faults.clone(), |write| write == bad);
+            let rig = boot_with_bad_writes(faults, |write| write == bad);
             assert!(rig.open()[0], "write {bad} cost the drive");
         }
         let state = &boot_with_bad_writes(faults, |_| true).servers[0].report().drives[0].state;

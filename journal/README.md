@@ -150,6 +150,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
 - [After a tool had looked at a volume over TCP, it could be deleted under its guest](bug-tcp-guest-passes-for-gone.md)
 - [A guest that got EIO was let in again by a live migration](bug-migration-lifts-a-bar.md)
+- [A destination waits if its arguments were printed just before the volume left its host](bug-invitation-at-the-owner.md) (open)
 - [A guest that had once arrived at an early destination got EIO after its next migration](bug-waiting-destination-overtakes-the-next.md)
 - [A guest could reach a destination that nothing could overtake](bug-destination-is-not-announced.md)
 - [An export copied a volume that a guest was writing](bug-export-of-a-volume-in-use.md)

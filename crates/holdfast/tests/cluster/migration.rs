@@ -329,6 +329,22 @@ fn starts_before(disk: &str, release: impl FnOnce() -> Result<()>) -> Result<boo
     starting.join().expect("it does not panic").map(|_| has_started)
 }
 
+#[test]
+#[should_panic(expected = "it waits for another invitation")]
+fn known_bug_arguments_that_are_printed_on_the_owner_invite_nobody() {
+    let starts = || {
+        let cluster = Cluster::up(spec_with("--gateways 2"))?;
+        cluster.run("volume create disk --size 4M")?;
+        let (source, _destination) = (open_at(&cluster, 1)?, open_at(&cluster, 2)?);
+        let offer = || cluster.run("volume qemu-args disk --gateway gateway1");
+        let disk = offer()?;
+        source.disconnect();
+        await_owner(&cluster, 2)?;
+        starts_before(&disk, || offer().map(drop))
+    };
+    assert!(starts().unwrap(), "it waits for another invitation");
+}
+
 /// Over vhost-user QEMU reads nothing as it starts, so nothing else would make it wait.
 #[test]
 fn a_destination_does_not_start_until_it_is_invited_and_the_owner_has_heard_of_it() -> Result<()> {

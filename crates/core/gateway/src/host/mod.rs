@@ -131,6 +131,8 @@ pub struct Resident {
     pub may_return: bool,
     /// Its guest had yet to arrive when a later one wrote, and `joined` is now that one's.
     pub has_waited: bool,
+    /// It booted here, was refused the volume, and has not been given it since.
+    pub was_refused: bool,
     /// The date of the newest writer when it first flushed, if it was then a migration's destination. That
     /// showed that its guest had arrived, so any other writer has changed the disk beneath that guest.
     /// Once it has a term, it is the newest writer when the volume was last asked to leave.

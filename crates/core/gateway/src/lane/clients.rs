@@ -538,12 +538,14 @@ impl Lane {
     }
 
     fn route_visiting(&mut self, client: Client, waiting: Waiting) {
+        let was_refused = self.note_of(client).is_some_and(|it| it.was_refused);
         let dates = (Some(self.joined(client)), self.note_of(client).and_then(|it| it.last_writer));
         let visit = self.visits.get_mut(&client.volume).expect("or the client would have ended");
         let me = visit.grant.visits.visitor(self.cx.config.id.gateway);
         let may_read = client.state.reads_through_owner() && me.is_some_and(|it| it.is_invited);
         let needs_volume = match waiting.request {
-            Request::Flush => client.state == ClientState::New(Reason::Vacancy),
+            // A guest that has made no request must not ask: its own destination would keep the volume.
+            Request::Flush => was_refused,
             _ => waiting.request.is_write() || !may_read,
         };
         if client.state.reason(visit.grant.visits.terms).is_none() {
@@ -629,12 +631,16 @@ impl Lane {
         {
             self.residents.amend(&mut self.cx, (volume, guest), |note| match state {
                 ClientState::Resident(term) => {
-                    (note.generation, note.term, note.last_writer) = (generation, Some(term), None)
+                    (note.generation, note.term, note.last_writer) = (generation, Some(term), None);
+                    note.was_refused = false;
                 }
                 ClientState::New(_) => note.generation = generation,
                 // The managers forget a refusal at the next invitation, and its source goes on writing.
                 ClientState::Refused if is_arriving => note.joined = 0,
-                ClientState::Refused | ClientState::Ended => {}
+                ClientState::Refused => {
+                    note.was_refused |= client.state == ClientState::New(Reason::Vacancy)
+                }
+                ClientState::Ended => {}
             });
         }
         self.clients.get_mut(&id).expect("just seen").state = state;

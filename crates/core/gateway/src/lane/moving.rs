@@ -93,10 +93,11 @@ impl Lane {
             .filter(move |it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
     }
 
+    /// A missing client does not count. It may well have ended, and a refusal is for good.
     fn has_guest(&self, volume: &Volume) -> bool {
         let term = volume.grant.visits.terms.current;
         self.guests_of(volume).next().is_some()
-            || volume.expects_remote_client()
+            || (volume.remote_clients.is_none() && volume.expects_remote_client())
             || self.has_client(volume.spec().id, |it| it == ClientState::Resident(term))
     }
 
@@ -106,6 +107,7 @@ impl Lane {
         let term = Some(volume.grant.visits.terms.current);
         let reconnects = |guest| host.program(guest).map_or(true, Program::reconnects);
         volume.nameless_left_at.is_some_and(|at| *now - at < config.timing.visit)
+            || volume.missing_client.is_some()
             || (self.residents.hung_up(volume.spec().id))
                 .any(|it| it.term == term && host.is_running(it.guest) && reconnects(it.guest))
     }

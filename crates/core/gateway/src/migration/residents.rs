@@ -52,6 +52,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
         has_hung_up: false,
         may_return: false,
         has_waited: false,
+        was_refused: false,
         last_writer: None,
     }
 }

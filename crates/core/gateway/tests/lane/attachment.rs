@@ -202,3 +202,24 @@ fn known_bug_another_tcp_client_passes_for_the_one_that_is_missing() {
     come_and_go(&mut rig, ClientId(4), Origin::Remote, Request::Flush);
     assert!(usage(&mut rig).2.is_none(), "an idle guest passes for gone");
 }
+
+fn answer_to_a_boot_elsewhere(is_local: bool) -> Option<Move> {
+    let mut rig = with_displaced_guest(is_local);
+    crate::moving::ask_for_volume(&mut rig, holdfast_map::Reason::Vacancy);
+    rig.save();
+    crate::moving::step(&rig)
+}
+
+/// It may have been a tool, or an earlier connection of a guest that has ended since.
+#[test]
+fn a_missing_client_does_not_keep_the_volume_from_another_hosts_guest() {
+    for is_local in [false, true] {
+        assert_eq!(answer_to_a_boot_elsewhere(is_local), Some(Move::Yield));
+    }
+}
+
+#[test]
+#[should_panic(expected = "an idle guest passes for gone")]
+fn known_bug_a_second_guest_takes_the_volume_from_a_missing_client() {
+    assert!(answer_to_a_boot_elsewhere(false) == Some(Move::Keep), "an idle guest passes for gone");
+}

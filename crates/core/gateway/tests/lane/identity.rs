@@ -891,18 +891,53 @@ fn a_guest_that_has_been_refused_cannot_flush() {
     assert_eq!(rig.ask(Request::Flush), SUPERSEDED);
 }
 
-/// Its refusal may have been forgotten, so it must ask again.
-#[test]
-fn a_second_guest_cannot_flush_without_the_volume() {
+/// A guest has booted on a visitor, and has made no request.
+fn with_booted_visitor() -> Rig {
     let mut rig = with_arrival(Origin::Local(NEWCOMER));
     rig.host.set_program(NEWCOMER, Program::BootedQemu);
+    reconnect_after_a_restart(&mut rig);
+    rig
+}
+
+fn reconnect_after_a_restart(rig: &mut Rig) {
     rig.kill();
     rig.settle();
     rig.lane.connect(SECOND, VOLUME, Origin::Local(NEWCOMER)).unwrap();
+}
+
+/// Its refusal may have been forgotten, so it must ask again.
+#[test]
+fn a_second_guest_cannot_flush_without_the_volume() {
+    let mut rig = with_booted_visitor();
+    for request in [read(0), Request::Flush] {
+        let tag = rig.submit_as(SECOND, request);
+        let Some(Move::Ask(asked)) = step(&rig) else { panic!("it does not ask") };
+        change_visits(&mut rig, |grant| grant.visits.visitors[0].refused = asked.asker);
+        assert_eq!((asked.reason, rig.answer(tag)), (Reason::Vacancy, SUPERSEDED));
+        change_visits(&mut rig, |grant| grant.visits.visitors[0].refused = None);
+        reconnect_after_a_restart(&mut rig);
+    }
+}
+
+fn flush_of_an_untouched_disk() -> bool {
+    let mut rig = with_booted_visitor();
     let tag = rig.submit_as(SECOND, Request::Flush);
-    let Some(Move::Ask(asked)) = step(&rig) else { panic!("it does not ask") };
-    change_visits(&mut rig, |grant| grant.visits.visitors[0].refused = asked.asker);
-    assert_eq!((asked.reason, rig.answer(tag)), (Reason::Vacancy, SUPERSEDED));
+    let Some(relay::Relay { id, .. }) = rig.relayed.pop() else { return false };
+    relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed { newest_writer: 0 }));
+    rig.answer(tag) == DONE && !matches!(step(&rig), Some(Move::Ask(_)))
+}
+
+/// If it asked for the volume, its own destination would keep that from it.
+#[test]
+fn a_guest_that_has_not_touched_its_disk_can_migrate() {
+    assert!(flush_of_an_untouched_disk());
+}
+
+/// Its gateway sees just the same if the owner has another guest, and the owner takes any flush.
+#[test]
+#[should_panic(expected = "a second guest can migrate")]
+fn known_bug_a_second_guest_that_has_made_no_request_can_migrate() {
+    assert!(!flush_of_an_untouched_disk(), "a second guest can migrate");
 }
 
 /// The owner refuses any question that names an older writer than its own newest.

@@ -66,6 +66,7 @@ fn resident_line(resident: Resident) -> String {
         (None, Some(writer)) => format!("after{writer}"),
         (None, None) => "new".to_owned(),
     };
+    let term = if resident.was_refused { format!("refused{term}") } else { term };
     let Resident { has_written, has_hung_up, may_return, has_waited, .. } = resident;
     let (guest, volume, name) = (guest.0, volume.0, name.as_str());
     format!(
@@ -80,6 +81,7 @@ fn resident_in(line: &str) -> Option<Resident> {
     let (guest, volume) = (GuestId(number()?), VolumeId(number()?));
     let [snapshot, tenure, joined, generation] = [number()?, number()?, number()?, number()?];
     let term = parts.next()?;
+    let (term, was_refused) = term.strip_prefix("refused").map_or((term, false), |it| (it, true));
     let (term, last_writer) = term.split_once("after").unwrap_or((term, ""));
     Some(Resident {
         guest,
@@ -90,6 +92,7 @@ fn resident_in(line: &str) -> Option<Resident> {
         generation,
         term: term.parse().ok(),
         last_writer: last_writer.parse().ok(),
+        was_refused,
         has_written: parts.next()?.parse().ok()?,
         has_hung_up: parts.next()?.parse().ok()?,
         may_return: parts.next()?.parse().ok()?,
@@ -312,9 +315,11 @@ mod tests {
             has_hung_up: false,
             may_return: true,
             has_waited: false,
+            was_refused: false,
             last_writer: Some(4),
         };
-        for note in [new, Resident { term: Some(9), ..new }] {
+        for note in [new, Resident { term: Some(9), ..new }, Resident { was_refused: true, ..new }]
+        {
             assert_eq!(resident_in(&resident_line(note)), Some(note));
         }
         let resident = Resident {

@@ -922,6 +922,7 @@ fn a_second_guest_cannot_flush_without_the_volume() {
 fn flush_of_an_untouched_disk() -> bool {
     let mut rig = with_booted_visitor();
     let tag = rig.submit_as(SECOND, Request::Flush);
+    rig.settle();
     let Some(relay::Relay { id, .. }) = rig.relayed.pop() else { return false };
     relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed { newest_writer: 0 }));
     rig.answer(tag) == DONE && !matches!(step(&rig), Some(Move::Ask(_)))

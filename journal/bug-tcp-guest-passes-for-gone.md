@@ -15,7 +15,27 @@ We decided against counting any later connection as its return, since a second `
 
 **The cost.** If the displaced client was dead, or was the newcomer's own earlier connection, the volume stays in use. A detach, or a guest that boots on another host, then needs `--force`, or a TCP client that connects, flushes and hangs up.
 
+## After a reset
+
+Promises O3 and T6. A tester of the fix for rotations found it.
+
+**How it showed.** An idle QEMU's connection was reset once. A plain `volume delete` then succeeded, and so did `credential revoke --superseded`, after which the guest hung.
+
+**The cause.** Every other end of a connection still counted as a hang-up.
+
+**The fix.** A TCP connection that ends in an error makes its client missing too: a reset, a timeout, or a breach of the protocol. One that the client had closed first does not.
+We decided against demanding `NBD_CMD_DISC`, since every guest that was killed would then need `--force` to boot on another host.
+
+**Tests.** `in_use::a_tcp_client_keeps_its_disk_when…` resets a real connection. `attachment::a_tcp_client_whose_connection_has_broken…` catches `reset-passes-for-a-hang-up`.
+
+**The cost.** It is the same as above, and now also falls on a client whose host has died, on one that was killed with answers unread, since its kernel then sends a reset,
+and on one that came back but neither wrote nor flushed again. Until then `revoke --superseded` takes the volume for one with clients over TCP.
+
 ## What is left
 
 The gateway cannot know a TCP client again: two programs can have one address and one certificate. So another that writes or flushes passes for the missing one, and after the gateway's restart any that connects and hangs up does.
 Never to believe in a return would make every volume need `--force` once a connection had broken. `known_bug_another_tcp_client_passes_for_the_one_that_is_missing` shows it.
+
+A proxy that closes an idle guest's connection in good order looks like a client that was killed. `known_bug_a_proxy_that_closes_a_connection_passes_for_its_client` shows it.
+
+A snapshot's reader is never missing. It neither writes nor flushes, so one reset would keep its export in use for good. `known_bug_a_snapshots_reader_passes_for_gone_after_a_reset` shows it.

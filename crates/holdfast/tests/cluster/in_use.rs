@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_campaign::{Cluster, eventually, shell};
+use holdfast_nbd::client::Uri;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 
@@ -195,7 +196,7 @@ fn unknown_guests_get_errors_if_their_disks_are_taken_while_they_have_no_connect
     for volume in ["full", "bare"] {
         cluster.run(&format!("volume create {volume} --size 8M"))?;
         let uri = cluster.run(&format!("volume uri {volume} --gateway gateway1"))?;
-        let full = uri.trim().parse::<holdfast_nbd::client::Uri>()?.export;
+        let full = uri.trim().parse::<Uri>()?.export;
         guests.push(over_tcp(if volume == "bare" { volume } else { &full })?);
     }
     drop(gateway);
@@ -347,4 +348,61 @@ fn an_idle_guest_over_tcp_keeps_its_disk_when_a_tool_has_looked_at_it() -> Resul
     guest.monitor("drive_del d")?;
     cluster.run("volume delete db")?;
     Ok(())
+}
+
+/// Ends the connection of a client of `disk` without a goodbye.
+fn after_a_lost_connection(
+    disk: &str,
+    is_reset: bool,
+    check: impl FnOnce(&Cluster, &Uri) -> Result<()>,
+) -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
+    cluster.run("volume create db --size 8M")?;
+    if disk != "db" {
+        cluster.run(&format!("snapshot create {disk}"))?;
+    }
+    let name = cluster.run(&format!("volume uri {disk}"))?.trim().parse::<Uri>()?.export;
+    let uri = format!("nbd://{address}/{name}").parse()?;
+    let client = support::connect(&uri)?;
+    refused(&mut cluster.command(&format!("volume detach {disk}")), "in use")?;
+    rustix::net::sockopt::set_socket_linger(&client, is_reset.then_some(Duration::ZERO))?;
+    drop(client);
+    check(&cluster, &uri)
+}
+
+#[test]
+fn a_tcp_client_keeps_its_disk_when_its_connection_is_reset() -> Result<()> {
+    after_a_lost_connection("db", true, |cluster, uri| {
+        refused(&mut cluster.command("volume delete db"), "in use")?;
+        assert_eq!(support::json(cluster, "volume show db")?["has_remote_clients"], true);
+        let mut client = support::connect(uri)?;
+        client.flush()?;
+        client.disconnect();
+        eventually("the client to have left", || Ok(cluster.run("volume delete db").ok()))?;
+        Ok(())
+    })
+}
+
+fn assert_is_kept(disk: &str, is_reset: bool) {
+    let check = |cluster: &Cluster, _: &Uri| {
+        let detached = cluster.run(&format!("volume detach {disk}"));
+        assert!(detached.is_err(), "an idle guest passes for gone");
+        Ok(())
+    };
+    after_a_lost_connection(disk, is_reset, check).unwrap();
+}
+
+/// The gateway sees the same when a client is killed.
+#[test]
+#[should_panic(expected = "an idle guest passes for gone")]
+fn known_bug_a_proxy_that_closes_a_connection_passes_for_its_client() {
+    assert_is_kept("db", false);
+}
+
+#[test]
+#[should_panic(expected = "an idle guest passes for gone")]
+fn known_bug_a_snapshots_reader_passes_for_gone_after_a_reset() {
+    assert_is_kept("db@old", true);
 }

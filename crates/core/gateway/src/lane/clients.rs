@@ -248,12 +248,15 @@ impl Lane {
         self.remove_client(id).inspect(|&volume| self.unpark(volume));
     }
 
-    /// For a connection that the gateway itself has to end. Its guest has not hung up, and as after a
-    /// restart it still has the disk.
+    /// For a connection that has broken, or that the gateway itself has to end. Its guest has not
+    /// hung up, and as after a restart it still has the disk.
     pub fn cut_off(&mut self, id: ClientId) {
         let Some(&Client { volume, origin, .. }) = self.clients.get(&id) else { return };
         if let Origin::Local(guest) = origin {
             self.residents.expect(&self.cx, (volume, guest));
+        } else if self.volumes.get(&volume).is_some_and(|it| !it.spec().is_export()) {
+            // A snapshot's reader neither writes nor flushes, so it would be missing for ever.
+            self.miss(id, None);
         }
         self.disconnect(id);
     }

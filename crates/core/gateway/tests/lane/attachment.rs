@@ -194,6 +194,19 @@ fn a_tcp_client_that_has_been_displaced_still_uses_the_volume() {
     }
 }
 
+#[test]
+fn a_tcp_client_whose_connection_has_broken_still_uses_the_volume() {
+    let mut rig = Rig::new();
+    rig.lane.disconnect(CLIENT);
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Remote).unwrap();
+    rig.change_grant(|grant| grant.visits.has_remote_clients = true);
+    rig.lane.cut_off(ClientId(2));
+    rig.change_grant(|grant| grant.releasing = true);
+    assert_eq!(usage(&mut rig), KEPT);
+    come_and_go(&mut rig, ClientId(3), Origin::Remote, Request::Flush);
+    assert_eq!(usage(&mut rig).2, Some(Move::RemoteClients(false)));
+}
+
 /// The gateway cannot know a client over TCP again.
 #[test]
 #[should_panic(expected = "an idle guest passes for gone")]

@@ -25,6 +25,7 @@ Promises O3 and T6. A tester of the fix for rotations found it.
 
 **The fix.** A TCP connection that ends in an error makes its client missing too: a reset, a timeout, or a breach of the protocol. One that the client had closed first does not.
 We decided against demanding `NBD_CMD_DISC`, since every guest that was killed would then need `--force` to boot on another host.
+A snapshot's reader is never missing: nothing would show its return, and an export is ended whether or not it has readers.
 
 **Tests.** `in_use::a_tcp_client_keeps_its_disk_when…` resets a real connection. `attachment::a_tcp_client_whose_connection_has_broken…` catches `reset-passes-for-a-hang-up`.
 
@@ -37,5 +38,3 @@ The gateway cannot know a TCP client again: two programs can have one address an
 Never to believe in a return would make every volume need `--force` once a connection had broken. `known_bug_another_tcp_client_passes_for_the_one_that_is_missing` shows it.
 
 A proxy that closes an idle guest's connection in good order looks like a client that was killed. `known_bug_a_proxy_that_closes_a_connection_passes_for_its_client` shows it.
-
-A snapshot's reader is never missing. It neither writes nor flushes, so one reset would keep its export in use for good. `known_bug_a_snapshots_reader_passes_for_gone_after_a_reset` shows it.

@@ -350,9 +350,8 @@ fn an_idle_guest_over_tcp_keeps_its_disk_when_a_tool_has_looked_at_it() -> Resul
     Ok(())
 }
 
-/// Ends the connection of a client of `disk` without a goodbye.
+/// Ends the connection of a client of `db` without a goodbye.
 fn after_a_lost_connection(
-    disk: &str,
     is_reset: bool,
     check: impl FnOnce(&Cluster, &Uri) -> Result<()>,
 ) -> Result<()> {
@@ -360,13 +359,10 @@ fn after_a_lost_connection(
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     cluster.run("volume create db --size 8M")?;
-    if disk != "db" {
-        cluster.run(&format!("snapshot create {disk}"))?;
-    }
-    let name = cluster.run(&format!("volume uri {disk}"))?.trim().parse::<Uri>()?.export;
+    let name = cluster.run("volume uri db")?.trim().parse::<Uri>()?.export;
     let uri = format!("nbd://{address}/{name}").parse()?;
     let client = support::connect(&uri)?;
-    refused(&mut cluster.command(&format!("volume detach {disk}")), "in use")?;
+    refused(&mut cluster.command("volume detach db"), "in use")?;
     rustix::net::sockopt::set_socket_linger(&client, is_reset.then_some(Duration::ZERO))?;
     drop(client);
     check(&cluster, &uri)
@@ -374,7 +370,7 @@ fn after_a_lost_connection(
 
 #[test]
 fn a_tcp_client_keeps_its_disk_when_its_connection_is_reset() -> Result<()> {
-    after_a_lost_connection("db", true, |cluster, uri| {
+    after_a_lost_connection(true, |cluster, uri| {
         refused(&mut cluster.command("volume delete db"), "in use")?;
         assert_eq!(support::json(cluster, "volume show db")?["has_remote_clients"], true);
         let mut client = support::connect(uri)?;
@@ -385,24 +381,13 @@ fn a_tcp_client_keeps_its_disk_when_its_connection_is_reset() -> Result<()> {
     })
 }
 
-fn assert_is_kept(disk: &str, is_reset: bool) {
-    let check = |cluster: &Cluster, _: &Uri| {
-        let detached = cluster.run(&format!("volume detach {disk}"));
-        assert!(detached.is_err(), "an idle guest passes for gone");
-        Ok(())
-    };
-    after_a_lost_connection(disk, is_reset, check).unwrap();
-}
-
 /// The gateway sees the same when a client is killed.
 #[test]
 #[should_panic(expected = "an idle guest passes for gone")]
 fn known_bug_a_proxy_that_closes_a_connection_passes_for_its_client() {
-    assert_is_kept("db", false);
-}
-
-#[test]
-#[should_panic(expected = "an idle guest passes for gone")]
-fn known_bug_a_snapshots_reader_passes_for_gone_after_a_reset() {
-    assert_is_kept("db@old", true);
+    let check = |cluster: &Cluster, _: &Uri| {
+        assert!(cluster.run("volume detach db").is_err(), "an idle guest passes for gone");
+        Ok(())
+    };
+    after_a_lost_connection(false, check).unwrap();
 }

@@ -133,6 +133,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
 - [A group went on in both parts of a split cluster](bug-a-group-goes-on-in-both-parts-of-a-split.md)
+- [A deposed gateway wrote after an accepted loss](bug-accept-loss-forgets-fences.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [The balancer of a large cluster moved groups in circles](bug-balancer-moves-in-circles.md)
 - [A bare name over TCP entered the next volume of that name](bug-bare-name-enters-the-next-volume.md)
@@ -263,6 +264,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An overruled drive was forgotten, and erased its newer copy](bug-overruled-drive-is-forgotten.md)
 - [Giving up a drive's newer writes erased the last good copy of an older block](bug-discard-erases-the-last-copy.md)
 - [A merge made a block lost for good while a drive that had been let go still had it](bug-merge-moves-a-marker-too-soon.md)
+- [A shard with many drive records could not change its address](bug-readdress-exceeds-etcd.md)
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)

@@ -233,6 +233,11 @@ impl GroupRecord {
         self.lost.as_ref().filter(|loss| loss.concerns(volume))
     }
 
+    /// The revision of the oldest map whose permits may open a stream.
+    pub fn permits_from(&self) -> u64 {
+        self.lost.as_ref().map_or(0, |loss| loss.permits_from)
+    }
+
     /// The record that follows if `proposal` is accepted.
     pub fn after(&self, proposal: &Proposal) -> Result<Self, Rejection> {
         if proposal.group != self.id || proposal.config != self.config {

@@ -16,6 +16,9 @@ pub struct AcceptedLoss {
     pub last_volume: VolumeId,
     /// Only blocks that were written in this config or a later one can be believed.
     pub believed_from: u32,
+    /// The map's revision at that time. The fences may have been lost too, so a permit from an older
+    /// map opens no stream: it may be one that they had ended.
+    pub permits_from: u64,
     /// The volumes that have grown since, each with the number of blocks that it had before. Their new
     /// space has lost nothing.
     pub grown: Vec<(VolumeId, u64)>,
@@ -41,6 +44,7 @@ impl AcceptedLoss {
         Self {
             last_volume: self.last_volume.max(earlier.last_volume),
             believed_from: self.believed_from.max(earlier.believed_from),
+            permits_from: self.permits_from.max(earlier.permits_from),
             ..self
         }
     }

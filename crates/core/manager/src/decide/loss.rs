@@ -307,7 +307,12 @@ fn after_loss<'a>(
     overrule(view, &mut next, away(view, group), Version::ZERO)?;
     // Configs count from 1, so believing all of them leaves out only the blocks that are absent.
     let believed_from = if keep_old_data { 1 } else { next.config };
-    let loss = AcceptedLoss { last_volume: view.map.last_volume, believed_from, grown: Vec::new() };
+    let loss = AcceptedLoss {
+        last_volume: view.map.last_volume,
+        believed_from,
+        permits_from: view.map.version().map_or(0, |version| version.revision),
+        grown: Vec::new(),
+    };
     next.lost = Some(group.lost.iter().fold(loss, AcceptedLoss::and));
     Ok(next)
 }

@@ -16,14 +16,21 @@ use crate::mirror::{
 };
 
 const BOOTS_REMEMBERED: usize = 16;
+/// They go in one transaction, which etcd limits.
+const NEIGHBOURS_AT_ONCE: usize = 16;
 
 pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromManager> {
     let known = map.drives.get(&enrolment.drive);
     let record = DriveRecord::enrolling(shard, enrolment, known);
     // Only a new start may move the drive, so a late message cannot move it back.
     let Some(known) = known.filter(|known| known.starts >= record.starts) else {
-        let edit = map.put(Record::Drive(enrolment.drive, record));
-        return Step::Edit(readdress_neighbours(map, shard, enrolment).fold(edit, Edit::and));
+        let mut neighbours = readdress_neighbours(map, shard, enrolment);
+        let edit = neighbours.by_ref().take(NEIGHBOURS_AT_ONCE).fold(Edit::default(), Edit::and);
+        // The start is counted with the last of them, so that it stays new until all have moved.
+        return Step::Edit(match neighbours.next() {
+            Some(_) => edit,
+            None => map.put(Record::Drive(enrolment.drive, record)).and(edit),
+        });
     };
     let groups = map.groups_listing(enrolment.drive).chain(enrolment.groups.iter().copied());
     Step::Done(FromManager::Enrolled {

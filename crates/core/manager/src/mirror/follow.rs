@@ -259,6 +259,7 @@ impl Mirror {
         if old.is_some_and(|old| old.history_from != group.history_from) {
             self.news.losses_accepted.push(id);
         }
+        self.permits_from = self.permits_from.max(group.permits_from());
         let members = old.iter().flat_map(|old| &old.members);
         for member in members.filter(|member| group.member(member.drive).is_none()) {
             self.groups_by_drive.entry(member.drive).or_default().remove(&id);

@@ -92,6 +92,8 @@ pub struct Mirror {
     provisioned: BTreeMap<GroupId, u64>,
     groups_by_provisioned: BTreeSet<Provision>,
     grants_changed: BTreeMap<LaneId, Revision>,
+    /// The highest of the groups'. Every lane needs permits that are no older.
+    permits_from: Revision,
     news: News,
 }
 
@@ -297,7 +299,7 @@ impl Mirror {
 
     /// A lane whose list is older than this needs a new one.
     pub fn grants_changed(&self, lane: LaneId) -> Revision {
-        self.grants_changed.get(&lane).copied().unwrap_or(1)
+        self.grants_changed.get(&lane).copied().unwrap_or(1).max(self.permits_from)
     }
 
     pub fn volumes_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {

@@ -4,9 +4,12 @@ use holdfast_manager::api::{
     SnapshotName, TrustSurvivors,
 };
 use holdfast_map::{Endpoint, Overruled, Proposal};
-use holdfast_wire::control::{CopyState, DriveState, Loss, Stall, ToManager};
+use holdfast_wire::control::{
+    CopyState, DriveState, FromManager, LaneReport, Loss, Stall, ToManager,
+};
 
 use crate::server::Bay;
+use crate::volumes::{attach, lane, start};
 use crate::world::{GRACE_S, World, assert_says, create};
 
 const SAVED: Version = Epoch { config: 2, round: 1 }.at(9);
@@ -70,6 +73,31 @@ fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
     let group = &world.groups()[0];
     assert!(group.open_vote && group.history_from == config && group.primary == survivor);
     assert_eq!(group.lost.as_ref().unwrap().believed_from, config);
+}
+
+#[test]
+fn an_accepted_loss_ends_all_permits_and_the_owner_gets_a_new_one() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", 1 << 20, 1));
+    start(&mut world, 0, "host", 1);
+    world.volume(0, attach("host", false));
+    let permitted_at = |world: &mut World| {
+        world.run(1);
+        let newest = world.to_lanes.iter().rev().find_map(|(_, message)| match message {
+            FromManager::Grants { permits, .. } => permits.first()?.1.permit.map_version,
+            _ => None,
+        });
+        newest.unwrap().revision
+    };
+    let revision = permitted_at(&mut world);
+    leave_one_drive(&mut world, false);
+    world.call(0, Request::AcceptLoss(accept(&[GroupId(0)]))).unwrap();
+    let permits_from = world.groups()[0].permits_from();
+    assert!(revision < permits_from);
+
+    let report = LaneReport { revision, ..LaneReport::default() };
+    world.tell(0, Endpoint::Lane(lane("host")), ToManager::LaneReport(report));
+    assert!(permitted_at(&mut world) >= permits_from);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The managers' dealings with etcd.
 
-use holdfast_block::GroupId;
+use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{ErrorKind, Request, Response};
 use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, PermitKey, Proposal};
@@ -8,6 +8,7 @@ use holdfast_wire::control::{GatewayInfo, LaneReport, ToManager};
 use holdfast_wire::{Message, Node};
 
 use crate::etcd::Etcd;
+use crate::server::Bay;
 use crate::volumes::lane;
 use crate::world::{ManagerNode, World, assert_says, create};
 
@@ -71,6 +72,24 @@ fn a_dead_drive_follows_its_server_to_a_new_address() {
     (server.bays[0].starts, server.bays[0].known_starts, server.port) = (5, None, 2);
     let shard = server.id;
     world.run(2);
+    let sites = world.servers[1].routes.values().flat_map(|route| &route.sites);
+    let ports: Vec<_> = sites.filter(|it| it.shard == shard).map(|it| it.address.port()).collect();
+    assert!(!ports.is_empty() && ports.iter().all(|&port| port == 2), "{ports:?}");
+}
+
+/// The records of drives that were replaced long ago move too.
+#[test]
+fn a_shard_with_more_drives_than_fit_a_transaction_changes_its_address() {
+    let mut world = World::healthy(3, 3, 1);
+    let server = &mut world.servers[0];
+    server.bays.extend((0..150).map(|it| Bay::blank(DriveId(50_000 + it))));
+    world.run(5);
+    let server = &mut world.servers[0];
+    server.bays.truncate(1);
+    (server.bays[0].starts, server.bays[0].known_starts, server.port) = (5, None, 2);
+    let shard = server.id;
+    world.run(2);
+    assert_eq!(world.servers[0].bays[0].known_starts, Some(5));
     let sites = world.servers[1].routes.values().flat_map(|route| &route.sites);
     let ports: Vec<_> = sites.filter(|it| it.shard == shard).map(|it| it.address.port()).collect();
     assert!(!ports.is_empty() && ports.iter().all(|&port| port == 2), "{ports:?}");

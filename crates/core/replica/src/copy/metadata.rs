@@ -34,7 +34,7 @@ pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-pub const FORMAT: u8 = 8;
+pub const FORMAT: u8 = 9;
 
 /// A lone survivor's delta has a fixed base, so it can leave a stretch behind although there are enough.
 pub const MOST_STRETCHES: usize = 2 * Stretch::MOST;

@@ -33,6 +33,8 @@ pub struct Opening {
     pub newest_writer: u64,
     pub scope: Scope,
     pub stripe: Stripe,
+    /// The revision of the map that gave its permit.
+    pub permitted_at: u64,
 }
 
 impl Opening {
@@ -52,6 +54,7 @@ impl Opening {
                 newest_writer: newest_writer.min(scope.date),
                 scope: scope.clone(),
                 stripe: permit.stripe_in(id.group)?,
+                permitted_at: permit.map_version.map_or(0, |version| version.revision),
             }),
             _ => None,
         }
@@ -343,6 +346,8 @@ impl Streams {
                     _ => Closure::Reset,
                 }
             }
+            // If the volume is still the lane's, a manager gives it a new permit.
+            _ if opening.permitted_at < cx.route.record.permits_from() => Closure::Reset,
             _ if !is_forgiven && !sequencer.lineage().contains(saved.version) => {
                 self.judge_claim_of_loss(cx, &opening)
             }

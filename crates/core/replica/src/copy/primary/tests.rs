@@ -1,5 +1,5 @@
 use holdfast_block::GroupId;
-use holdfast_map::{Claim, GatewayId, GroupRecord, Permit, SavedReceipt, Scope};
+use holdfast_map::{AcceptedLoss, Claim, GatewayId, GroupRecord, Permit, SavedReceipt, Scope};
 use holdfast_wire::Message;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::{Body, Fence, Holder, Lineage, Order, ReplicaInfo};
@@ -30,6 +30,7 @@ fn opening(volume: u64, saved: SavedReceipt) -> Opening {
         newest_writer: 0,
         scope: Scope::default(),
         stripe,
+        permitted_at: 0,
     }
 }
 
@@ -113,6 +114,34 @@ fn showing(saved: Version, lineage: Lineage) -> (Vec<Reply>, bool) {
         _ => None,
     });
     (replies.collect(), is_behind)
+}
+
+/// The copy that the group went on from never heard that the older permit had been ended.
+#[test]
+fn a_permit_from_before_an_accepted_loss_opens_no_stream() {
+    for (permitted_at, is_refused) in [(6, true), (7, false)] {
+        let (last_volume, grown) = (VolumeId(1), Vec::new());
+        let lost = Some(AcceptedLoss { last_volume, believed_from: 2, permits_from: 7, grown });
+        let mut it = Fixture::new(GroupRecord { lost, ..record(&[A, B, C], &[]) });
+        let mut primary = Primary::start(&mut it.cx(), Epoch::ZERO);
+        let opening = Opening { permitted_at, ..opening(1, SavedReceipt::NONE) };
+        let fence = Fence { holder: Holder::Gateway(opening.id.claim), ..Fence::default() };
+        saved_fences::set(&mut it.cx(), opening.id.volume, Some(fence), None).unwrap();
+        primary.waiting.insert(opening.id.volume, opening);
+        let activated =
+            Activated { epoch: EPOCH, lineage: Lineage::default(), followers: Vec::new() };
+        let sequencer = Sequencer::new(it.shared.now, activated);
+        primary.serve(&mut it.cx(), sequencer);
+        primary.advance(&mut it.cx(), &Damage::default());
+        let reply = it.shared.post.outgoing.iter().find_map(|it| match &it.message {
+            Message::ToLane(to) => Some(&to.reply),
+            _ => None,
+        });
+        match is_refused {
+            true => assert_eq!(reply, Some(&Reply::Closed(Closure::Reset))),
+            false => assert!(matches!(reply, Some(Reply::Opened { .. })), "{reply:?}"),
+        }
+    }
 }
 
 /// Each of so many epochs takes one write.

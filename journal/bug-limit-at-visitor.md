@@ -13,4 +13,7 @@ visitors put the volume at most one read of 256 KiB into debt. Flushes are free,
 
 **Tests.** `a_visitor_and_a_guest_share_the_volumes_limit` catches the planted bug `visitor-ignores-the-limit`.
 
-**The cost.** A read that meets the limit is asked again after 50 to 500 ms. So while a guest at the owner uses up a high limit, a visitor gets less than half of it.
+**The cost.** A read that meets the limit is asked again after 50 to 500 ms. So while a guest at the owner uses up a high limit, a visitor gets little of it.
+
+**The review.** A second tester attacked the fix, and six migrations of a Linux guest under limits held. But the cost is higher than the "less than half" that we had written here. Beside a busy guest, a visitor
+got only 4% of the limit at a queue depth of 1, and 7 to 13% at a depth of 32.

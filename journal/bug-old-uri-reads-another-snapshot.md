@@ -17,5 +17,19 @@ command line would lose its disk, and so would a reader whose snapshot is export
 **Tests.** `an_exports_full_name_opens_only_exports_of_its_own_snapshot` catches the planted bug `old-uri-opens-another-snapshot`.
 `an_old_uri_reads_its_own_snapshot_or_nothing` tells the story with real processes.
 
-**The cost.** A snapshot's URI is longer. One that ends in `.0` opens only the very export that it was printed for. A bare name, as in libvirt's XML, still
+**The cost.** A snapshot's URI is longer. One that ends in `.0` opens only the very export that it was printed for. A bare name still
 means whichever snapshot has it when a new process connects.
+
+## The review
+
+A second tester attacked the fix. Snapshots' URIs held across a second export, a restart, a second host, a flattening, a merge, a rollback and a rebuilt map.
+
+**It found a hole.** A Linux guest had `db@nightly` by libvirt's XML. The snapshot was deleted and taken anew, and the guest rightly got `EIO`. Then it migrated, and read the new snapshot with no error, in 2 runs of 2.
+The XML had the bare name, and a migration's destination is a new process.
+
+**The fix.** `volume libvirt-xml` now prints a snapshot's full name. `a_domain_that_migrates_reads_its_own_snapshot_or_nothing` catches the planted bug `domain-names-any-snapshot`.
+
+**The cost.** A domain means one snapshot, and its XML must be printed again to give it the next of that name. XML that was printed before this fix has the hole until it is printed again.
+
+**What is left.** vhost-user carries no name, and had the same hole. [The mark that migrates with a guest's memory](bug-migration-lifts-a-bar.md) has since closed it, with the exception that is described there:
+a guest that is paused, or whose gateway is down, from before the deletion until it has left. Naming every export's socket after its snapshot's id would close that too. We did not try it, because it would rename every export.

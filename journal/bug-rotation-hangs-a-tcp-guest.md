@@ -15,4 +15,8 @@ Gateways could have reported their clients' certificates instead. That would be 
 **The test** is `nbd::a_rotation_spares_the_certificate_that_a_running_guest_has_loaded`, and it catches the planted bug `rotation-forgets-nbd-clients`. The story `rotation` has a guest over TCP, and so now follows the command's advice.
 
 **The cost.** Where there are clients over TCP, a rotation takes one more command, and it is the operator who must know that they have been started anew. A guest that must not stop has to be migrated, since QEMU cannot be given a new certificate.
-A client of a snapshot's export is not looked for. It must dial again with its new files.
+
+## What is left
+
+A client of a snapshot's export is not looked for, because the API does not say whether an export has clients over TCP. It loses its connection and must dial again with its new files, which a running QEMU cannot do.
+`known_bug_a_rotation_overlooks_a_snapshots_client_over_tcp` shows it.

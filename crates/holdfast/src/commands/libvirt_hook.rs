@@ -35,8 +35,10 @@ impl LibvirtHook {
             let Some(name) = gateway::volume_at(&socket) else { continue };
             let client = ClusterFile::find(cluster).map(|it| Client::new(&it));
             let is_volume = !name.contains('@');
-            // A socket may be left from a volume that has moved on. It then gives only errors.
-            let is_left_over = || is_volume && client.as_ref().is_ok_and(|it| it.has_left(name));
+            // A socket may be left from a volume that has moved on, or an export that has ended. It
+            // then gives only errors.
+            let is_gone = if is_volume { Client::has_left } else { export_has_ended };
+            let is_left_over = || client.as_ref().is_ok_and(|it| is_gone(it, name));
             // An offer left from an earlier migration may be about to lapse, so it is renewed.
             if !is_migrating && socket.exists() && !is_left_over() {
                 continue;
@@ -57,6 +59,12 @@ impl LibvirtHook {
         }
         Ok(())
     }
+}
+
+/// Without the managers the answer is no, and is not waited for.
+fn export_has_ended(client: &Client, name: &str) -> bool {
+    let snapshot = || spell_out(client, name).ok()?.parse().ok();
+    client.is_ready() && snapshot().is_some_and(|it| client.lacks_export(&it))
 }
 
 /// The socket of a snapshot with a long name is called `@` and the snapshot's id.

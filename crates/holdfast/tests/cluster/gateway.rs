@@ -254,6 +254,30 @@ fn a_client_of_a_deleted_volume_is_not_told_the_size_of_a_smaller_namesake() -> 
     cluster.finish()
 }
 
+#[test]
+#[should_panic(expected = "the disk has shrunk")]
+fn known_bug_a_bare_name_over_plain_tcp_meets_a_smaller_namesake() {
+    let size = || {
+        let mut cluster = Cluster::up(spec())?;
+        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        let options = format!("--nbd-plain --nbd-listen {address}");
+        let gateway = replace_gateway(&mut cluster, &options)?;
+        let bare: client::Uri = format!("nbd://{address}/disk").parse()?;
+        cluster.volume("disk", "--size 64M")?;
+        connect(&bare)?.flush()?;
+        cluster.run("volume delete disk --force")?;
+        cluster.volume("disk", "--size 8M")?;
+        drop(gateway);
+        fs::remove_dir_all(retain_dir(&cluster)?)?;
+        let gateway = replace_gateway(&mut cluster, &options)?;
+        let size = eventually("the gateway", || Ok(connect(&bare).ok()))?.info().size;
+        drop(gateway);
+        cluster.start(&GATEWAY)?;
+        cluster.finish().map(|()| size)
+    };
+    assert!(size().unwrap() >= 64 * MIB as u64, "the disk has shrunk");
+}
+
 /// Nothing tells the next gateway whether this process had finished with what it had open.
 #[test]
 fn a_program_whose_gateway_died_gets_new_disks_by_their_new_addresses_alone() -> Result<()> {

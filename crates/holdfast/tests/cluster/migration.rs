@@ -83,6 +83,58 @@ fn the_hook_offers_a_snapshot_with_a_long_name() -> Result<()> {
     cluster.finish()
 }
 
+fn run_hook(cluster: &Cluster, operation: &str, xml: &str, file: &str) -> Result<String> {
+    let script = r#"echo "$1" | "$2" --cluster "$3" libvirt-hook guest "$4" begin -"#;
+    let mut hook = Command::new("sh");
+    hook.args(["-c", script, "sh", xml]).args([spec().program, cluster.dir().join(file)]);
+    shell::run(hook.arg(operation))
+}
+
+fn attribute<'a>(xml: &'a str, before: &str) -> &'a str {
+    xml.split(before).nth(1).and_then(|rest| rest.split('\'').nth(1)).unwrap()
+}
+
+/// The disk of a domain that has this XML, as a URI.
+fn uri_in(xml: &str) -> String {
+    format!("nbd+unix:///{}?socket={}", attribute(xml, "'nbd' name="), attribute(xml, "socket="))
+}
+
+#[test]
+fn the_hook_exports_a_snapshot_again_though_its_socket_is_left_over() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 4M")?;
+    cluster.run("snapshot create disk@s")?;
+    let xml = cluster.run("volume libvirt-xml disk@s")?;
+    let (uri, socket) = (uri_in(&xml).parse()?, Path::new(attribute(&xml, "socket=")));
+    cluster.run("volume detach disk@s")?;
+    eventually("the export to end", || Ok((!socket.exists()).then_some(())))?;
+    drop(std::os::unix::net::UnixListener::bind(socket)?);
+    run_hook(&cluster, "prepare", &xml, "cluster.toml")?;
+    expect_at(&mut connect(&uri)?, 0, &[0; BLOCK])?;
+
+    cluster.stop(&cluster.having(Role::Manager)?)?;
+    run_hook(&cluster, "prepare", &xml, "cluster.toml")?;
+    cluster.finish()
+}
+
+/// A migration's destination is a new process, of which no gateway has a note.
+#[test]
+fn a_domain_that_migrates_reads_its_own_snapshot_or_nothing() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.run("volume create disk --size 4M")?;
+    cluster.run("snapshot create disk@nightly")?;
+    let xml = cluster.run("volume libvirt-xml disk@nightly")?.replace("gateway1", "gateway2");
+    let read = |uri: &str| shell::script(r#"qemu-io -r -f raw -c 'read 0 4k' "$1""#, [uri]);
+    run_hook(&cluster, "migrate", &xml, "gateway2.toml")?;
+    read(&uri_in(&xml))?;
+
+    cluster.run("snapshot delete disk@nightly")?;
+    cluster.run("snapshot create disk@nightly")?;
+    run_hook(&cluster, "migrate", &xml, "gateway2.toml")?;
+    assert!(read(&uri_in(&xml)).is_err(), "the next snapshot was read");
+    cluster.finish()
+}
+
 /// The host that a volume has just left keeps its sockets for a while, but is not invited.
 #[test]
 fn the_hook_is_not_misled_by_sockets_that_are_left_over() -> Result<()> {

@@ -115,8 +115,9 @@ impl Disk {
             }
             Address::Tcp { host, port } => format!("name='{}' port='{port}'", escape_xml(host)),
         };
-        // A domain outlasts its volume's attachments.
-        let (name, _) = AttachmentId::split(&uri.export);
+        // A domain outlasts its volume's attachments. But a snapshot's full name holds on every host,
+        // and nothing else tells a migration's destination which snapshot its guest has been reading.
+        let name = if self.read_only { &uri.export } else { AttachmentId::split(&uri.export).0 };
         let (export, target) = (escape_xml(name), escape_xml(&self.target));
         let read_only = if self.read_only { "\n  <readonly/>" } else { "" };
         format!(

@@ -22,6 +22,8 @@ use crate::{
 
 /// What a piece costs beyond its data, generously.
 const PIECE_BYTES: usize = 1024;
+/// What block status costs for each block, about which a parent may have to be asked.
+const STATUS_BYTES: usize = size_of::<Block>();
 
 /// The most that a volume can be charged for a request, however it is cut into pieces.
 pub fn most_cost_bytes(request: &Request) -> usize {
@@ -34,7 +36,8 @@ pub fn most_cost_bytes(request: &Request) -> usize {
         // Either end may be a part of a block.
         Request::Zero { length, .. } => objects(length) * PIECE_BYTES + 2 * data_piece,
         Request::Status { length, .. } | Request::Changes { length, .. } => {
-            objects(length.min(MAX_DATA_BYTES)) * PIECE_BYTES
+            let length = length.min(MAX_DATA_BYTES);
+            objects(length) * PIECE_BYTES + (length as usize / BLOCK_BYTES + 2) * STATUS_BYTES
         }
         Request::Flush => PIECE_BYTES,
     }
@@ -191,7 +194,14 @@ pub struct Requests {
 
 impl Requests {
     pub fn begin(&mut self, caller: Caller, range: Range<u64>, gathered: Gathered) -> RequestKey {
-        self.insert(Owner::Guest(caller), range, gathered)
+        let cost_bytes = match &gathered {
+            Gathered::Holes(blocks) | Gathered::Unchanged(blocks) => blocks.len() * STATUS_BYTES,
+            _ => 0,
+        };
+        let key = self.insert(Owner::Guest(caller), range, gathered);
+        self.pending[key.0].cost_bytes = cost_bytes;
+        self.used_bytes += cost_bytes;
+        key
     }
 
     pub fn begin_copy(&mut self, offset: u64) -> RequestKey {

@@ -207,6 +207,12 @@ impl Client {
         })
     }
 
+    /// Whether a manager says at once that it is ready.
+    pub fn is_ready(&self) -> bool {
+        let ask = |it| self.send::<IgnoredAny>(it, &Call::get("ready"), READY_TIMEOUT);
+        self.choose().is_ok_and(|it| matches!(ask(it), Ok(Ok(_))))
+    }
+
     /// With `fresh`, only reports written after the request count. See [`Status::healthy`].
     pub fn status(&self, fresh: bool) -> Result<Status, Error> {
         let mut status = self.call(&Call::get(format!("status?fresh={fresh}")))?;

@@ -169,6 +169,14 @@ impl Client {
         })
     }
 
+    /// Whether the managers say that this host's gateway does not export it.
+    pub fn lacks_export(&self, snapshot: &SnapshotName) -> bool {
+        self.gateway.as_ref().is_some_and(|here| {
+            let shown = self.show_snapshot(snapshot);
+            shown.is_ok_and(|shown| shown.exports.iter().all(|it| it.gateway != *here))
+        })
+    }
+
     pub fn unexport(&self, snapshot: &SnapshotName) -> Result<SnapshotInfo, Error> {
         self.change(&Call::delete(path(snapshot, "/export")))
     }

@@ -22,6 +22,7 @@ A second tester attacked the fix. Backups with 200 bitmaps held, with a peak of 
 **It found a hole.** A client sent 100 requests, hung up, and connected again, taking turns among eight snapshots. The gateway passed 2,500 MiB in 3 runs of 3. Hanging up refunds the connection's charge, while the lane goes on with the requests.
 The lane charged 34 KiB for one that held 512 KiB.
 
-**The fix.** The lane too charges block status for each block. `block_status_counts_towards_a_volumes_memory` catches the planted bug `lane-undercharges-block-status`. RESULT
+**The fix.** The lane too charges block status for each block. `block_status_counts_towards_a_volumes_memory` catches the planted bug `lane-undercharges-block-status`.
+The same client now takes the gateway to about 345 MiB, which is near what reads do (311 MiB), and with one snapshot to 70 MiB.
 
 **The cost.** A volume has about 60 of the largest requests under way, and two can wait behind a write.

@@ -11,3 +11,6 @@ Meanwhile `status` names the drives, and says to leave the data alone.
 **The test.** `status_forgets_read_errors_that_have_passed`, and the planted bug `failed-read-is-never-repeated`.
 
 **The cost.** A bad sector that holds a block's last copy is read again every half minute by each copy, and each attempt is logged. The report can outlast the errors by as long.
+
+**A tester of the fix** found that its advice for errors that never pass had lost [an older caution](bug-status-confuses-layers.md): the block may be one that only a snapshot reads (`status-advises-overwriting-a-good-block`, 2 runs of 2).
+Both kinds of advice now end in the same words. The test is `erasure::nobody_is_told_to_overwrite_a_block_that_cannot_be_read…`, and the planted bug is `failed-read-advice-forgets-snapshots`.

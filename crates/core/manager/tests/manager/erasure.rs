@@ -74,6 +74,22 @@ fn nobody_is_told_to_overwrite_a_block_that_may_be_lost_only_in_a_snapshot() {
 }
 
 #[test]
+fn nobody_is_told_to_overwrite_a_block_that_cannot_be_read_only_in_a_snapshot() {
+    let mut world = World::healthy(4, 8, 1);
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    world.call(0, take("db@old")).unwrap();
+    let holder = world.servers[1].bays[0].drive;
+    let group = world.groups().into_iter().find(|it| it.counts(holder)).unwrap().id;
+    world.servers[1].bays[0].losses.push(Loss { group, volume, block: 3 });
+    world.servers[1].bays[0].failed_readers = vec![holder];
+    world.run(3);
+    let status = world.status(0);
+    assert_says(&status, "whose reads fail");
+    let mut advice = status.problems.iter().filter(|it| it.remedy.contains("backup"));
+    assert!(advice.all(|it| it.remedy.contains("So read there")));
+}
+
+#[test]
 fn an_old_copy_is_given_up_by_its_removal_and_not_by_a_drain() {
     let (mut world, drive) = missing_a_block();
     let place = Place { kind: PlaceKind::Server, name: "server0".to_owned() };
@@ -292,6 +308,13 @@ fn a_drive_that_was_let_go_is_not_called_spare_while_its_groups_copies_are_away(
     }
     world.run(5);
     assert!(world.status(0).drains[0].may_have_lost_blocks);
+
+    for server in servers_counted_in(&world, group) {
+        (world.servers[server].up, world.servers[server].bays[0].has_unlisted_damage) =
+            (true, true);
+    }
+    world.run(5);
+    assert!(world.status(0).drains[0].may_have_lost_blocks, "they have yet to list what they lack");
 }
 
 #[test]

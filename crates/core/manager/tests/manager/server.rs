@@ -44,6 +44,8 @@ pub struct Bay {
     pub disagreements: Vec<(VolumeId, u64)>,
     pub estranged: Vec<GroupId>,
     pub awaits_repair: bool,
+    /// In every copy, as after a restart.
+    pub has_unlisted_damage: bool,
     pub failed_readers: Vec<DriveId>,
     /// Groups whose copies it keeps if they no longer list it, until a manager releases them.
     pub kept: BTreeSet<GroupId>,
@@ -120,6 +122,7 @@ impl Bay {
             disagreements: Vec::new(),
             estranged: Vec::new(),
             awaits_repair: false,
+            has_unlisted_damage: false,
             failed_readers: Vec::new(),
             kept: BTreeSet::new(),
             verifications: BTreeMap::new(),
@@ -360,7 +363,8 @@ impl Server {
                     head: script.head(route.record.id),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
-                    is_damaged: bay.losses.iter().any(|it| it.group == route.record.id),
+                    is_damaged: bay.has_unlisted_damage
+                        || bay.losses.iter().any(|it| it.group == route.record.id),
                     failed_readers: bay.failed_readers.clone(),
                     is_verified: !script.slow_verification
                         && bay.verifications.get(&route.record.id) == Some(&route.record.config),

@@ -14,3 +14,5 @@ Meanwhile `status` names the drives, and says to leave the data alone.
 
 **A tester of the fix** found that its advice for errors that never pass had lost [an older caution](bug-status-confuses-layers.md): the block may be one that only a snapshot reads (`status-advises-overwriting-a-good-block`, 2 runs of 2).
 Both kinds of advice now end in the same words. The test is `erasure::nobody_is_told_to_overwrite_a_block_that_cannot_be_read…`, and the planted bug is `failed-read-advice-forgets-snapshots`.
+That tester also saw `status` name all three drives of a group, and say to replace them. It now says to replace one at a time.
+The drives that it names are those of the whole group, so one may have been failing to read another volume's block. That was only read, and is as it was.

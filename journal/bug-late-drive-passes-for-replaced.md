@@ -18,6 +18,7 @@ The error for unreadable metadata now says to restart the server first, if there
 
 **The cost.** Rebuilds begin as soon as before. But while a group lacks a block, it keeps such a drive in its record, and its merge waits, until the drive returns or is removed.
 At first every merge of a group that had a witness waited for a drive that had failed in its recovery. `deleting_snapshots_makes_room_for_a_rebuild` showed that a rebuild can then wait for ever, so those go on as before.
+Such a merge still forfeits that old copy as a successor. If both counted copies then go dark, the group waits for one of them, although the drive may have been cured (2 runs of 2, with nothing lost).
 A server with another dead or empty slot needs `holdfast remove` for that even after a real replacement.
 
 **Tests.** `erasure::an_old_copy_is_not_given_up_because…`, two of them, which catch the planted bugs `renamed-drive-passes-for-replaced` and `failed-recovery-gives-a-drive-up`. Both of the tester's scripts were then kept.

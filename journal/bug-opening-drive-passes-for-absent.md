@@ -55,3 +55,7 @@ The waits before a vote, a standby or an old copy is given up have no test of th
 - A rebuild can start a minute late. A lost claim costs another 10 s.
 
 **What remains.** A drive that has been opening for over ten minutes can be overruled like a silent one. A manager that restarts begins to count anew.
+
+**A tester of the fix** found that one drive which hung while opening, anywhere in the cluster, kept old copies from succeeding for ten minutes (3 runs of 3; promise L5). Guests are stalled meanwhile, so that now waits only
+for the copies' own servers. The test is `loss::a_drive_that_hangs_while_it_opens…`, and the planted bug is `any-opening-stalls-a-succession`. Old maps, restart loops, a site cut with a hung drive and a lost claim all held, in 12 runs.
+It left two suspicions from reading: a drain that is given in a drive's first minute of opening may have to be repeated, and a server that keeps crashing between opening and enrolment may be awaited without limit.

@@ -130,7 +130,7 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
         return false;
     };
     let is_gone = |drive| match (view.condition(drive), view.map.duty(drive)) {
-        _ if view.opening_anywhere(drive).is_some() => false,
+        _ if view.may_be_opening_at_home(drive) => false,
         (DriveCondition::Failed | DriveCondition::Replaced, _) => true,
         (DriveCondition::Up, _) | (_, Duty::Maintenance) => false,
         _ => view.absent_for(drive) >= config.rebuild_grace,

@@ -445,6 +445,16 @@ fn silent_copies_are_written_off_after_the_grace_and_no_sooner() {
 }
 
 #[test]
+fn a_drive_that_hangs_while_it_opens_on_another_server_does_not_put_that_off() {
+    let mut world = World::healthy(4, 8, 1);
+    leave_an_old_copy_and_a_witness(&mut world);
+    let running = world.servers.iter_mut().find(|it| it.up).unwrap();
+    running.bays.push(crate::openings::opening());
+    world.run(GRACE_S);
+    assert!(world.groups()[0].copies_written_off);
+}
+
+#[test]
 fn copies_are_written_off_at_once_when_both_have_failed() {
     let mut world = World::healthy(4, 8, 1);
     for (server, is_last) in

@@ -17,7 +17,7 @@ const SHORT_WAIT_S: u64 = 60;
 const LONG_WAIT_S: u64 = 600;
 
 /// It says neither which drive it is nor which maps it has seen.
-fn opening() -> Bay {
+pub fn opening() -> Bay {
     let (state, map_versions) = (DriveState::Starting, KnownVersions::default());
     Bay { state, map_versions, is_open: false, ..Bay::blank(DriveId(9999)) }
 }

@@ -319,6 +319,8 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A deleted snapshot's URI read the next snapshot of that name](bug-old-uri-reads-another-snapshot.md)
 - [A drive whose read errors pass is erased with the last copy](bug-read-errors-pass-too-late.md)
 - [A merge or a flattening turned a read error into lost data](bug-merge-makes-read-errors-final.md)
+- [A merge goes on waiting for a block that has been rewritten](bug-merge-waits-for-a-rewritten-block.md)
+- [A power cut just as a merge moves a marker leaves its group waiting for an operator](bug-cut-during-a-merge-stalls.md)
 - [Status said to overwrite a block whose read errors had passed](bug-status-keeps-a-passed-read-error.md)
 - [A deposed QEMU aborted when it redialled into a smaller volume](bug-smaller-namesake-aborts-qemu.md)
 - [A successor waited for ever for the blocks of a deleted volume](bug-successor-asks-for-a-deleted-volume.md)

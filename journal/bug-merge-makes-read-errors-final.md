@@ -28,4 +28,6 @@ and no snapshot has the old one. A group merges one volume at a time, so its oth
 
 - A flattening does not go on when its clone rewrites the block (`known_bug_a_flattening_waits_for_an_unreadable…`). Its copies are proven by the parent's primary, which knows nothing of the clone's layers.
   We did not attempt that change to the proof.
+- In three cases a merge [goes on waiting although the block has been rewritten](bug-merge-waits-for-a-rewritten-block.md).
+- A power cut just as the merge goes on [can leave its group waiting for an operator](bug-cut-during-a-merge-stalls.md). That is older than this fix.
 - The gate still [erases a copy whose reads fail](bug-read-errors-pass-too-late.md), if that copy is moved away or has been let go.

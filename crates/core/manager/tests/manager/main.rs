@@ -5,6 +5,7 @@ mod announcements;
 mod balance;
 mod catalogs;
 mod copysets;
+mod covers;
 mod electorate;
 mod erasure;
 mod etcd;

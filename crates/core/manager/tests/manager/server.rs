@@ -24,6 +24,8 @@ pub struct Server {
     pub merges: BTreeSet<LayerMerge>,
     /// What was sealed when each of them was.
     pub merged_under: BTreeSet<holdfast_block::LayerId>,
+    /// Every cover that it has been offered.
+    pub covers: Vec<(GroupId, Cover)>,
     pub scrub_round: u64,
     /// The groups for which it has been given a lease.
     pub leases: BTreeSet<GroupId>,
@@ -147,6 +149,7 @@ impl Server {
             layer_tasks: BTreeSet::new(),
             merges: BTreeSet::new(),
             merged_under: BTreeSet::new(),
+            covers: Vec::new(),
             scrub_round: 0,
             leases: BTreeSet::new(),
             endorsements: BTreeMap::new(),
@@ -219,6 +222,7 @@ impl Server {
                     orders.layer_tasks.iter().filter(|(_, layer_task)| layer_task.merge.is_some());
                 self.merged_under.extend(merging.map(|(_, layer_task)| layer_task.sealed_below));
                 self.layer_tasks.extend(orders.layer_tasks);
+                self.covers.extend(orders.covers);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
                 let is_unknown = |it: &&mut Bay| orders.unknown_drives.contains(&it.drive);
                 self.bays.iter_mut().filter(is_unknown).for_each(|bay| bay.known_starts = None);

@@ -13,7 +13,7 @@ It showed in all six runs. It did not show in 34 cuts while the merge kept waiti
 **The cause.** A merge moves a lost block down as a write whose content is a marker of loss. If the cut leaves a copy without that write, the copy cannot tell the marker from a write that has been damaged,
 and objects to its source (`must_object` in `member/pull.rs`). If it objects to both others, no copy seconds it, and the group waits. We found this by reading, and the test confirms the objection. The runs were not traced.
 
-**What ends the stall.** `holdfast trust-survivor --all`, as `status` advises. It lost nothing in the four runs in which it was tried.
+**What ends the stall.** `holdfast trust-survivor --all`, as `status` advises. It ended the stall in the four runs in which it was tried, and nothing was seen to be lost.
 
 **The test.** `known_bug_a_cut_as_a_merge_moves_a_marker_needs_an_operator`, in the replica's `marker_tests.rs`. It shows the one copy's objection, and not the whole group's wait.
 A fix must keep the objection to a write that really is damaged, since that [saves the block beneath](bug-survivors-rotten-tail.md).

@@ -147,6 +147,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
 - [A delete destroyed a snapshot that was taken while it waited](bug-delete-takes-a-new-snapshot.md)
+- [After an accepted loss, a rebuild of the map brings a deleted volume back](bug-deleted-volume-returns-after-a-loss.md)
 - [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
 - [A guest whose connection the gateway had closed passed for one that had hung up](bug-cut-off-guest-passes-for-gone.md)
 - [After a tool had looked at a volume over TCP, it could be deleted under its guest](bug-tcp-guest-passes-for-gone.md)
@@ -181,6 +182,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
 - [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
 - [Failovers that fed themselves](bug-failovers-feed-themselves.md)
+- [After an accepted loss, a clone whose flattening was once called off cannot be flattened](bug-flatten-hangs-after-a-loss.md)
 - [One lost block kept a flattening from ending, and nothing could call it off](bug-flatten-never-ends.md)
 - [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
 - [The host that flattened a clone could change that clone's snapshots](bug-flattening-host-changes-snapshots.md)

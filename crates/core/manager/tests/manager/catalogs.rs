@@ -13,6 +13,8 @@ use crate::server::Server;
 pub struct Catalogs {
     pub entries: BTreeMap<(GroupId, Subject), Entry>,
     pub fences: BTreeMap<GroupId, BTreeMap<VolumeId, Fence>>,
+    /// The highest that any layer task has brought.
+    pub least_shapes: BTreeMap<(GroupId, VolumeId), u64>,
     /// These save no entry.
     pub deaf_groups: BTreeSet<GroupId>,
     /// These can read nothing of their catalogs.
@@ -31,6 +33,10 @@ impl Catalogs {
                 for (group, purge) in &orders.purges {
                     let fence = Fence { holder: Holder::Nobody(purge.gap), ..Fence::default() };
                     self.fences.entry(*group).or_default().insert(purge.volume, fence);
+                }
+                for (group, task) in &orders.layer_tasks {
+                    let known = self.least_shapes.entry((*group, task.volume)).or_default();
+                    *known = task.ended.least_shape.max(*known);
                 }
                 let taken = orders.entries.iter().filter(|(it, _)| !self.deaf_groups.contains(it));
                 let saved: Vec<_> = taken.clone().map(|(group, it)| it.saved_in(*group)).collect();

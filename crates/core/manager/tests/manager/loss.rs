@@ -4,11 +4,13 @@ use holdfast_manager::api::{
     PlaceKind, Request, Response, SnapshotName, TrustSurvivors,
 };
 use holdfast_map::{Endpoint, Overruled, Proposal};
+use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{
     CopyState, DriveState, FromManager, LaneReport, Loss, Stall, ToManager,
 };
 
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
+use crate::old_maps::{restart_managers, set_up};
 use crate::server::Bay;
 use crate::snapshots::{clone, take};
 use crate::volumes::{attach, lane, start};
@@ -838,4 +840,43 @@ fn lose_every_group(world: &mut World) {
     world.script.primaries_say = None;
     world.run_until_healthy(60);
     world.run(30);
+}
+
+/// To a manager this looks like a delete that an old copy has missed, but the volume was never deleted.
+/// The follower has its entry, and only its primary's word for the version that made it.
+#[test]
+fn a_loss_under_a_restored_etcd_deletes_no_volume_that_it_lacks() {
+    let mut world = World::healthy(9, 9, 1);
+    let old = world.etcd.clone();
+    let known = Vec::from_iter(world.servers.iter().map(|it| it.bays[0].map_versions));
+    let db = world.volume(0, create("db", 1 << 20, 1));
+    let group = world.catalogs.entries.keys().find(|it| it.1 == Subject::Volume(db.id)).unwrap().0;
+    let group = world.groups().remove(group.0 as usize);
+    let follower = group.counted().find(|&it| it != group.primary).unwrap().0 as usize / 256;
+    let holds = |it: usize| group.lists(DriveId(it as u64 * 256));
+    let others = Vec::from_iter((0..9).filter(|&it| !holds(it)).take(3));
+    // Five drives noted the creation. Three heard nothing of it.
+    others.iter().for_each(|&it| world.servers[it].bays[0].map_versions = known[it]);
+    let heard = known[follower].hearing(Some(world.etcd.version()));
+
+    set_up(&mut world, |it| others.contains(&it));
+    world.etcd = old;
+    restart_managers(&mut world);
+    world.run(7);
+    world.call(0, Request::ConfirmMap).unwrap();
+    for name in ["a", "b"] {
+        world.call(0, create(name, 1 << 20, 2)).ok();
+    }
+    // A peer's route reaches the follower before a manager does.
+    world.servers[follower].bays[0].map_versions = heard.hearing(Some(world.etcd.version()));
+    world.servers[follower].up = true;
+    let stall = Stall::TooFewVotes { voters: vec![], outdated: vec![], missing: vec![] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.run(2 * GRACE_S);
+    let loss = AcceptLoss { distrust_survivors: true, keep_old_data: true, ..accept(&[group.id]) };
+    world.call(0, Request::AcceptLoss(loss)).unwrap();
+    world.script.primaries_say = None;
+    world.run(30);
+    let fences = world.catalogs.fences.get(&group.id);
+    assert!(fences.is_none_or(|it| !it.contains_key(&db.id)), "a live volume is purged");
 }

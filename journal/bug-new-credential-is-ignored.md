@@ -10,3 +10,5 @@ If all three were late, no command worked, and the death of one server hung its 
 **The fix.** The old authority still tells which cluster the file is from. Revocations apply only to the new credential and to the authority that issued it. It costs nothing.
 
 **The test** is `keyring::tests::a_new_credential_is_taken_up…`, and it catches the planted bug `revoked-authority-judges-the-new-file`. The tester's script was then kept.
+
+**A tester of the fix** delayed the files of servers, of a hypervisor and of all together, and found no fault.

@@ -15,3 +15,5 @@ goes on with the work, until all have moved.
 **Test.** `a_shard_with_more_drives_than_fit_a_transaction_changes_its_address` catches the planted bug `shard-moves-in-one-edit`.
 
 **The cost.** One transaction for each 16 records. Between them routes show both addresses, but the drive has yet to be told that it may start.
+
+**A tester of the fix** moved a shard with 96 records in two runs, once twice over while etcd was frozen, and found no fault.

@@ -101,3 +101,19 @@ A failover may be some 10 ms slower. Not timed: one with a manager down, and a d
 
 Commits cost what they did in the table above. Large writes now take a quarter to a third longer than before the fixes, which that table did not show. A copy now
 [saves what is settled every 1,024 blocks](bug-full-drive-keeps-nothing.md#the-last-writes-are-held-twice), which may be why; we did not time it alone. Failovers were not timed again.
+
+## After the testers' finds
+
+`79b26d2` against `af4dcf1`, by the same method.
+
+| | `79b26d2` | `af4dcf1` |
+|---|--:|--:|
+| Commit p50, µs | 387, 413, 391 | 587, 567, 587 |
+| Commit p99, ms | 1.98, 1.60, 1.60 | 2.66, 2.19, 2.21 |
+| Commit p99.9, ms | 5.8, 4.8, 4.8 | 7.0, 9.3, 7.6 |
+| Longest commit, ms | 15.6, 8.3, 10.8 | 16.6, 18.2, 21.1 |
+| Flush with nothing to save, p50, µs | 104, 107, 103 | 255, 249, 259 |
+| Writing 1 GiB, s | 0.93, 1.16, 0.81 | 1.03, 1.05, 0.95 |
+| Writing it again, s | 0.89, 1.02, 0.76 | 0.98, 1.05, 0.87 |
+
+That is as in the table above. The new cost is in availability: [drives wait 10 s after a boot](bug-mark-is-not-proved-ones-own.md), so guests were served 10.6 to 10.8 s after a site's restart.

@@ -215,6 +215,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One hypervisor stalled every guest, or exhausted a server's memory](bug-hypervisor-stalls-or-exhausts-servers.md)
 - [A hypervisor without volumes kept other gateways from starting](bug-hypervisor-starves-managers.md)
 - [An intact copy was overwritten by two old images](bug-intact-copy-is-overwritten-by-two-images.md)
+- [A drive was trusted and overruled by one command](bug-trusted-drive-is-overruled.md)
 - [A late forced detach took the next guest's disk](bug-late-forced-detach.md)
 - [A program that redialled late entered the next volume of its name](bug-late-redial-enters-the-next-volume.md)
 - [A copy that was catching up lost the saved block beneath an unsaved write](bug-late-survivor-loses-saved-blocks.md)

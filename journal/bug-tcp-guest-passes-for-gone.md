@@ -54,3 +54,16 @@ A tester of this fix found that it had caused a regression, which needed no faul
 
 A missing client is still counted in `clients`, and in the map. So the libvirt hook refuses to start a guest on another host, until a forced detach. And if the gateway restarts meanwhile, it expects a TCP client as after any restart,
 and refuses another host's guest until one has come and gone.
+
+## A client that is killed
+
+A tester of the fix for resets found that it had caused a regression in plain use (`killed-tcp-client`).
+
+**How it showed.** A busy TCP client was ended with Ctrl-C, so its kernel reset the connection. A guest then used the volume on that host, and ended cleanly. The volume stayed in use. The hook refused to start the guest on another host,
+and after the gateway's restart the guest got EIO there (4 runs of 4).
+
+**The fix.** A write by a client on the gateway's own host now ends the wait for one whose connection broke. If that one was alive, its disk has been changed beneath it anyway.
+`attachment::a_local_guests_write_ends…` catches `killed-client-is-missed-for-ever`.
+
+**What is left.** Until something writes, the volume stays in use, with the effects above. The gateway sees the same reset whether the client died or the network did it, so no rule can serve both.
+We kept the side that destroys no disk. A forced detach ends it. `known_bug_a_tcp_client_that_is_killed…` shows it.

@@ -428,12 +428,21 @@ fn a_file_on_btrfs_is_judged_by_each_of_its_devices() {
     let aligned = disk.add_partition_of(1, 2048, 400_000);
     let straddling = disk.add_partition_of(2, 500_001, 400_000);
     std::fs::create_dir(&mount).unwrap();
-    run("mkfs.btrfs", &[&aligned]);
+    // These tools look at the file beneath every mounted loop device, and fail if another test has
+    // just cut one off. So they are shown no other.
+    let run_apart = |program: &str, arguments: &[&Path]| {
+        let script = r#"findmnt -rno SOURCE,TARGET | while read -r source target; do
+            case $source in "$0"p*) ;; /dev/loop*) umount --lazy --no-canonicalize "$target" ;; esac
+        done; exec "$@""#;
+        let apart = ["--mount", "sh", "-c", script].map(Path::new);
+        run("unshare", &[&apart[..], &[disk.path(), program.as_ref()], arguments].concat());
+    };
+    run_apart("mkfs.btrfs", &[&aligned]);
     run("mount", &[&aligned, &mount]);
     let file = mount.join("drive");
     let before = holdfast_drive::create(&file, 1 << 16, Kind::File)
         .and_then(|()| open(&file, Kind::Threads).map(drop));
-    run("btrfs", &["device".as_ref(), "add".as_ref(), &straddling, &mount]);
+    run_apart("btrfs", &["device".as_ref(), "add".as_ref(), &straddling, &mount]);
     let after = open(&file, Kind::Threads).map(drop);
     run("umount", &["--lazy".as_ref(), &mount]);
     before.unwrap();

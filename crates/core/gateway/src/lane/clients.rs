@@ -256,24 +256,24 @@ impl Lane {
             self.residents.expect(&self.cx, (volume, guest));
         } else if self.volumes.get(&volume).is_some_and(|it| !it.spec().is_export()) {
             // A snapshot's reader neither writes nor flushes, so it would be missing for ever.
-            self.miss(id, None);
+            self.miss(id, MissingClient { displaced_by: None, has_broken: true });
         }
         self.disconnect(id);
     }
 
     /// For a connection over TCP that must make way for another. Its guest may be idle, and still have the disk.
     pub fn displace(&mut self, id: ClientId, newcomer: ClientId) {
-        self.miss(id, Some(newcomer));
+        self.miss(id, MissingClient { displaced_by: Some(newcomer), has_broken: false });
         self.disconnect(id);
     }
 
-    fn miss(&mut self, id: ClientId, displaced_by: Option<ClientId>) {
+    fn miss(&mut self, id: ClientId, how: MissingClient) {
         if let Some(client) = self.clients.get(&id)
             && !client.barred
             && client.state != ClientState::Ended
             && let Some(volume) = self.volumes.get_mut(&client.volume)
         {
-            volume.missing_client = Some(MissingClient { displaced_by });
+            volume.missing_client = Some(how);
         }
     }
 
@@ -345,7 +345,7 @@ impl Lane {
             let mut remote = self.clients_of(id);
             remote.retain(|it| self.clients[it].origin == Origin::Remote);
             for client in remote {
-                self.miss(client, None);
+                self.miss(client, MissingClient { displaced_by: None, has_broken: false });
                 self.dismiss(client);
             }
             self.unpark(id);
@@ -441,6 +441,10 @@ impl Lane {
     /// Hands a request to its volume, unless it must follow an earlier one.
     fn start(&mut self, client: Client, Waiting { mut caller, request }: Waiting) {
         if request.is_write() && client.origin != Origin::Remote {
+            // A client whose connection broke was most likely killed. If not, its disk is changing anyway.
+            if let Some(volume) = self.volumes.get_mut(&client.volume) {
+                volume.missing_client.take_if(|it| it.has_broken);
+            }
             self.dismiss_remote_clients(client.volume);
         }
         if client.origin == Origin::Remote && (request.is_write() || request == Request::Flush) {

@@ -207,6 +207,30 @@ fn a_tcp_client_whose_connection_has_broken_still_uses_the_volume() {
     assert_eq!(usage(&mut rig).2, Some(Move::RemoteClients(false)));
 }
 
+/// As by Ctrl-C, with answers unread.
+fn after_a_tcp_client_is_killed() -> Rig {
+    let mut rig = Rig::new();
+    rig.lane.disconnect(CLIENT);
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Remote).unwrap();
+    rig.change_grant(|grant| grant.visits.has_remote_clients = true);
+    rig.lane.cut_off(ClientId(2));
+    rig
+}
+
+#[test]
+fn a_local_guests_write_ends_the_wait_for_a_tcp_client_that_was_killed() {
+    let mut rig = after_a_tcp_client_is_killed();
+    come_and_go(&mut rig, ClientId(3), Origin::Local(GUEST), write(0, 1));
+    assert_eq!(usage(&mut rig).2, Some(Move::RemoteClients(false)));
+}
+
+#[test]
+#[should_panic(expected = "the volume stays in use")]
+fn known_bug_a_tcp_client_that_is_killed_keeps_its_volume_in_use() {
+    let mut rig = after_a_tcp_client_is_killed();
+    assert!(usage(&mut rig).2 == Some(Move::RemoteClients(false)), "the volume stays in use");
+}
+
 /// The gateway cannot know a client over TCP again.
 #[test]
 #[should_panic(expected = "an idle guest passes for gone")]

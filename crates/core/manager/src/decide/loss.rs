@@ -108,6 +108,12 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
         match doubt(view, group) {
             Some(Doubt::Survivor(drive)) if group.trusted != Some(drive) => {
                 check_none_is_opening(view, group)?;
+                // The stall was reported before it left. It would now be overruled with the others.
+                if !view.is_up(drive) {
+                    return Err(ErrorKind::Conflict.because(format!(
+                        "drive {drive}, which {id} would go on from, has stopped answering; bring it back"
+                    )));
+                }
                 let (config, trusted) = (group.config + 1, Some(drive));
                 let mut next = GroupRecord { config, trusted, ..group.clone() };
                 // Its report may be of the last config, but a stalled group's heads stand still.

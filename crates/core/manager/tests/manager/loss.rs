@@ -348,6 +348,24 @@ fn leave_an_old_copy_and_a_witness(world: &mut World) -> [usize; 2] {
     servers
 }
 
+/// The old copy's report still names it.
+#[test]
+fn a_drive_that_has_just_gone_away_is_not_both_trusted_and_overruled() {
+    let mut world = World::healthy(4, 8, 1);
+    leave_an_old_copy_and_a_witness(&mut world);
+    let group = world.groups().remove(0);
+    let witness = group.witnesses().next().unwrap();
+    let server = world.servers.iter().position(|it| it.bays[0].drive == witness).unwrap();
+    world.servers[server].up = false;
+    world.run(5);
+    let refusal = world.call(0, trust(&[group.id])).unwrap_err();
+    assert!(refusal.message.contains("stopped answering"), "{refusal}");
+    world.servers[server].up = true;
+    world.run(3);
+    world.call(0, trust(&[group.id])).unwrap();
+    assert!(!world.groups()[0].names_as_overruled(witness));
+}
+
 #[test]
 fn an_old_copy_and_a_witness_are_trusted_and_no_loss_is_advised() {
     let mut world = World::healthy(4, 8, 1);

@@ -20,3 +20,4 @@ A drive that a group has let go now also counts as needed while none of that gro
 
 **A second tester** lost the block once more, in 3 runs of 3, with one of the three servers back (`remove-while-one-copy-is-back`). After a restart a copy knows that it is damaged, but lists nothing as lost until its group serves.
 Any damage in a counted copy now keeps such a drive needed. So a removal of a dark drive can be refused while a block is merely being repaired. The same test catches the planted bug `unlisted-damage-is-overlooked`.
+A third tester ran that script again, read the fix, and found no hole.

@@ -20,3 +20,5 @@ could not start, in 3 runs of 3. It had asked the managers only about volumes' s
 **The fix.** It asks about a snapshot's too. If no manager is ready it trusts the socket, as before. `the_hook_exports_a_snapshot_again_though_its_socket_is_left_over` catches the planted bug `hook-trusts-a-snapshots-socket`.
 
 **The cost.** A guest's start takes a few more questions to the managers for each snapshot that it has. For a long name that may be the whole list of snapshots.
+
+A later tester found that the hook can wait 20 s for a snapshot's disk just after etcd has hung (2 runs of 2). The guest then starts.

@@ -67,3 +67,5 @@ and after the gateway's restart the guest got EIO there (4 runs of 4).
 
 **What is left.** Until something writes, the volume stays in use, with the effects above. The gateway sees the same reset whether the client died or the network did it, so no rule can serve both.
 We kept the side that destroys no disk. A forced detach ends it. `known_bug_a_tcp_client_that_is_killed…` shows it.
+
+That tester's script was kept after the fix, with and without a restart. It left one suspicion from reading: while a client is missing, the owner does not offer the volume to a migrated guest that only reads, which would hang once its old host is off.

@@ -216,6 +216,8 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A hypervisor without volumes kept other gateways from starting](bug-hypervisor-starves-managers.md)
 - [An intact copy was overwritten by two old images](bug-intact-copy-is-overwritten-by-two-images.md)
 - [A drive was trusted and overruled by one command](bug-trusted-drive-is-overruled.md)
+- [A copy that was discarded is left alone again](bug-discarded-copy-is-left-alone-again.md)
+- [A false route in a rebuild never settles](bug-false-route-never-settles.md)
 - [A late forced detach took the next guest's disk](bug-late-forced-detach.md)
 - [A program that redialled late entered the next volume of its name](bug-late-redial-enters-the-next-volume.md)
 - [A copy that was catching up lost the saved block beneath an unsaved write](bug-late-survivor-loses-saved-blocks.md)

@@ -37,6 +37,9 @@ and on one that came back but neither wrote nor flushed again. Until then `revok
 The gateway cannot know a TCP client again: two programs can have one address and one certificate. So another that writes or flushes passes for the missing one, and after the gateway's restart any that connects and hangs up does.
 Never to believe in a return would make every volume need `--force` once a connection had broken. `known_bug_another_tcp_client_passes_for_the_one_that_is_missing` shows it.
 
+A client on the gateway's own host that writes passes for one whose connection broke, which is the price of [a later fix](#a-client-that-is-killed). So it does for a guest that a tool displaced, if that tool was then killed.
+A tester of that fix showed both on real processes, and the second `known_bug_another_tcp_client_passes…` shows the first.
+
 A proxy that closes an idle guest's connection in good order looks like a client that was killed. `known_bug_a_proxy_that_closes_a_connection_passes_for_its_client` shows it.
 
 ## A guest that boots on another host

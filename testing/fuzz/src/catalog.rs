@@ -98,3 +98,16 @@ fn take_snapshot(name: &str) -> Request {
     let snapshot = SnapshotName { volume: "volume".into(), name: name.into() };
     Request::CreateSnapshot { snapshot, token: None, unix_time: 0 }
 }
+
+/// A sound input takes a fraction of a second.
+#[test]
+#[should_panic(expected = "it does not end")]
+fn known_bug_a_false_route_in_a_rebuild_never_settles() {
+    let (sender, ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        run(&[0x00, 0x4e, 0xa8, 0x85, 0x31, 0x31, 0x16, 0xb5, 0x95, 0x35]);
+        sender.send(())
+    });
+    let outcome = ended.recv_timeout(Duration::from_secs(15));
+    assert!(outcome != Err(std::sync::mpsc::RecvTimeoutError::Timeout), "it does not end");
+}

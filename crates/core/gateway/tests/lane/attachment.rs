@@ -224,6 +224,15 @@ fn a_local_guests_write_ends_the_wait_for_a_tcp_client_that_was_killed() {
     assert_eq!(usage(&mut rig).2, Some(Move::RemoteClients(false)));
 }
 
+/// The price of that, if the client was an idle guest whose connection had been reset.
+#[test]
+#[should_panic(expected = "an idle guest passes for gone")]
+fn known_bug_another_tcp_client_passes_for_it_or_a_local_one_that_writes() {
+    let mut rig = after_a_tcp_client_is_killed();
+    come_and_go(&mut rig, ClientId(3), Origin::Local(GUEST), write(0, 1));
+    assert!(usage(&mut rig).2.is_none(), "an idle guest passes for gone");
+}
+
 #[test]
 #[should_panic(expected = "the volume stays in use")]
 fn known_bug_a_tcp_client_that_is_killed_keeps_its_volume_in_use() {

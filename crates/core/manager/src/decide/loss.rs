@@ -101,7 +101,7 @@ pub fn restart_may_cure(view: View, drive: DriveId) -> bool {
 /// Groups that need no such decision, or no longer do, are passed over. But a new config makes a stalled
 /// group peer again, and until it has, nobody can say whether it needs one. The caller must ask again.
 pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
-    let (mut trusting, mut unsettled) = (BTreeMap::new(), None);
+    let (mut trusting, mut unsettled, mut has_left) = (BTreeMap::new(), None, None);
     for &id in ids {
         let group = find(view, id)?;
         let has_settled = view.is_serving(group) || view.stall(id).is_some();
@@ -110,9 +110,8 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
                 check_none_is_opening(view, group)?;
                 // The stall was reported before it left. It would now be overruled with the others.
                 if !view.is_up(drive) {
-                    return Err(ErrorKind::Conflict.because(format!(
-                        "drive {drive}, which {id} would go on from, has stopped answering; bring it back"
-                    )));
+                    has_left = Some((id, drive));
+                    continue;
                 }
                 let (config, trusted) = (group.config + 1, Some(drive));
                 let mut next = GroupRecord { config, trusted, ..group.clone() };
@@ -134,6 +133,11 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
         }
     }
     if trusting.is_empty() {
+        if let Some((id, drive)) = has_left {
+            return Err(ErrorKind::Conflict.because(format!(
+                "the managers do not hear drive {drive}, which {id} would go on from; bring it back"
+            )));
+        }
         return unsettled.map_or(Ok(Step::Done(())), |id| {
             Err(ErrorKind::Unavailable.because(format!(
                 "{id} has yet to say whether it needs a survivor to be trusted; try again, or see \

@@ -359,7 +359,7 @@ fn a_drive_that_has_just_gone_away_is_not_both_trusted_and_overruled() {
     world.servers[server].up = false;
     world.run(5);
     let refusal = world.call(0, trust(&[group.id])).unwrap_err();
-    assert!(refusal.message.contains("stopped answering"), "{refusal}");
+    assert!(refusal.message.contains("do not hear"), "{refusal}");
     world.servers[server].up = true;
     world.run(3);
     world.call(0, trust(&[group.id])).unwrap();

@@ -115,6 +115,7 @@ Those commands are now in `holdfast-lab`.
 - [A second review of tails, full drives and the gate](review-tails.md)
 - [A hostile review of the package](review-package.md)
 - [A hostile review of the last fixes](review-last-fixes.md)
+- [Testers on the real system, and the last checks](review-by-testers.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The independent check](independent-check.md)
 - [On many machines](many-machines.md)

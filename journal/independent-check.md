@@ -639,3 +639,7 @@ No run lost a saved write, read stale or torn data, got a false success or had a
 - Of the README's known issues, only those three have stories. None of those under "Lost data" has one.
 - No story was written for the fixes that need a very large or full drive, a full table of metadata, a late message or a rebuild's embargo, nor for those that were merged last.
 - No real drive lost power, and no real QEMU took part.
+
+## After the testers' finds
+
+[The testers' review](review-by-testers.md#the-last-checks) has the runs on `9b12225d` and on `af4dcf1b`. A second judge, which shares no code with this one, read every record of those too.

@@ -203,3 +203,14 @@ also covered the replaced guest's successors, and the flag was never cleared. A 
 - The excuse asked only for a later generation than the guest had started with, which is also true of a host that has the volume. Now the host must be a visitor without an invitation when the error comes.
 
 Such a guest is now a QEMU that boots. The simulator had taken it for a destination, which would wait for an invitation. The excuse was used in 3 of those 3,000 seeds.
+
+## Seeds from 470000000
+
+On `af4dcf1b`, 4 of 16,734 seeds of all profiles failed, with 409,874 whole-cluster power cuts. None broke one of the five promises.
+
+| Seed | What failed | Cause |
+|---|---|---|
+| 470006818 | A copy is left alone without cause. | It passes since [a fix for that very failure](bug-trusted-drive-is-overruled.md). We did not trace this seed. |
+| 470009267 | The cluster does not become healthy. | [A discarded copy is left alone again](bug-discarded-copy-is-left-alone-again.md), which is open. |
+| 470012145 | A sound drive fails. | By reading, the simulator's mistake: that drive had been misdirecting half of its writes, and no longer had a superblock. Not mended. |
+| 470009823 | The simulator panics. | Its plot `old-map-is-changed` needs a volume of two groups, and this one had one. Not mended. |

@@ -115,7 +115,7 @@ fn an_old_copy_is_not_given_up_because_another_drive_has_its_name() {
     let (mut world, drive) = missing_a_block();
     let load = world.load(drive);
     let state = DriveState::Unopened("it does not exist".into());
-    let late = Bay { state, is_open: false, ..Bay::blank(DriveId(98)) };
+    let late = Bay { state, is_open: false, known_starts: Some(1), ..Bay::blank(DriveId(98)) };
     (world.servers[0].up, world.servers[0].bays) = (true, vec![Bay::blank(DriveId(99)), late]);
     world.run(20);
     assert_eq!(world.load(drive), load, "it may yet appear in the other slot");

@@ -35,7 +35,7 @@ They shared 32 cores with the test suite and with each other.
 | The same: stories at random for 60 s, with three to five racks, and half each with partitions and second faults | 7 of 32 failed |
 | A tester's own unscripted faults, seeds 52000 to 52015 | 0 of 16 failed |
 | [Fresh seeds](long-runs.md#seeds-from-470000000) of all profiles, for 30 minutes at a low priority | 4 of 16,734 failed |
-| The 70 original reproductions, twice | 59 and 58 kept, and none broken |
+| The 70 original reproductions, three times | 59, 58 and 59 kept, and none broken |
 | The fuzzers, one process each | `gateway` found nothing in 30 minutes. `catalog` [found a run that never ends](bug-false-route-never-settles.md) after about 22. |
 | [The simulated fleet](../docs/scale.md) of 300 servers, seed 0 | No promise broken. 43 groups lost two drives, 11 waited for an operator, and none needed `accept-loss`. A rack's cut took 533 ms, and so missed its budget. |
 | `scripts/check-package`, `scripts/demo` | Passed |
@@ -49,4 +49,5 @@ No run of the independent check lost a saved write or read wrong data.
   Each passed when it was played once more without that.
 
 The reproductions that were not kept did not reach their state. Three need a late survivor with an unsaved tail, which can no longer arise, and seven speak protocol 12 and have been ported. One missed its power cut, once.
-The one for a hung drive passed its first half, and then waited in vain for a device that the busy machine had made limp.
+The one for a hung drive passed its first half, and then waited in vain for health, in every run and once more on a quieter machine. In the run that we looked into, its FUSE device had been left out as limping.
+The script was kept on an earlier build, so that may be a regression.

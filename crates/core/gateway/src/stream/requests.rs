@@ -3,22 +3,23 @@
 //! Invariant: a request is answered once, after all its pieces, and with the first error if any
 //! piece had one.
 
+mod gathering;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BYTES, Time};
+use holdfast_block::{BLOCK_BYTES, Block, Extent, LayerId, OBJECT_BYTES, Time};
 use slab::Slab;
 
+use self::gathering::Beyond;
+pub use self::gathering::Gathered;
+use super::caller::Caller;
 use super::piece::{Beneath, Piece, Work};
-use crate::context::{Context, Rare};
+use crate::context::Context;
 use crate::flow::{Class, Conditions, Flow, Kind};
-use crate::meter::Stamp;
 use crate::parent_read::{ParentRead, RequestKey};
-use crate::{
-    Answer, ClientId, Completion, Error, MAX_DATA_BYTES, Pin, Receipt, Request, Rest, Span,
-};
+use crate::{Error, MAX_DATA_BYTES, Pin, Request, Rest};
 
 /// What a piece costs beyond its data, generously.
 const PIECE_BYTES: usize = 1024;
@@ -40,116 +41,6 @@ pub fn most_cost_bytes(request: &Request) -> usize {
             objects(length) * PIECE_BYTES + (length as usize / BLOCK_BYTES + 2) * STATUS_BYTES
         }
         Request::Flush => PIECE_BYTES,
-    }
-}
-
-/// Whom to answer.
-#[derive(Clone, Copy)]
-pub enum Caller {
-    Client(ClientCall),
-    /// Another gateway, whose proxied request has this tag.
-    Visitor(u64),
-}
-
-/// A request of one of the lane's own clients.
-#[derive(Clone, Copy)]
-pub struct ClientCall {
-    pub client: ClientId,
-    pub tag: u64,
-    pub stamp: Stamp,
-    /// Of a write that has started.
-    pub receipt: Option<Receipt>,
-    /// If this is the rest of a half-done write.
-    pub pin: Option<PinKey>,
-    /// A want of space is not passed on to the guest: the write is tried again.
-    pub waits_for_space: bool,
-}
-
-/// One that has yet to start.
-pub struct Waiting {
-    pub caller: ClientCall,
-    pub request: Request,
-}
-
-impl Waiting {
-    pub fn cost_bytes(&self) -> usize {
-        most_cost_bytes(&self.request)
-    }
-}
-
-/// Stands for a pin, which its client keeps until the request has been answered.
-#[derive(Clone, Copy)]
-pub struct PinKey {
-    /// It has the write's other half.
-    pub layer: LayerId,
-    pub address: usize,
-}
-
-impl Pin {
-    pub(crate) fn key(&self) -> PinKey {
-        PinKey { layer: **self.0, address: Arc::as_ptr(&self.0).addr() }
-    }
-}
-
-impl ClientCall {
-    pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
-        Caller::Client(self).answer(cx, result);
-    }
-}
-
-impl Caller {
-    pub fn client(self) -> Option<ClientCall> {
-        match self {
-            Self::Client(call) => Some(call),
-            Self::Visitor(_) => None,
-        }
-    }
-
-    pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
-        self.answer_in_part(cx, result, None);
-    }
-
-    fn answer_in_part(self, cx: &mut Context, result: Result<Answer, Error>, rest: Option<Rest>) {
-        match self {
-            Self::Visitor(tag) => cx.for_visitors.push_back((tag, result)),
-            Self::Client(ClientCall { client, tag, stamp, receipt, .. }) => {
-                cx.meter.answer(cx.now, stamp, result.is_ok());
-                if matches!(result, Err(Error::NoSpace)) {
-                    cx.meter.refuse_for_space(cx.now, stamp, client);
-                }
-                cx.completions.push_back(Completion { client, tag, result, rest, receipt });
-            }
-        }
-    }
-}
-
-/// What has been gathered for the answer so far.
-pub enum Gathered {
-    Nothing,
-    /// Of a read within one block, which needs no copy.
-    Slice(Option<Bytes>),
-    /// It is filled only as answers come, so a read that waits for its turn has cost nothing yet.
-    Buffer(Vec<u8>),
-    /// For each block that the range touches.
-    Holes(Vec<bool>),
-    /// Likewise, but a block that was zeroed has changed, and so is no hole.
-    Unchanged(Vec<bool>),
-}
-
-impl Gathered {
-    pub fn for_data(range: &Range<u64>) -> Self {
-        match blocks_touched(range) {
-            1 => Self::Slice(None),
-            _ => Self::Buffer(Vec::new()),
-        }
-    }
-
-    pub fn for_status(range: &Range<u64>) -> Self {
-        Self::Holes(vec![false; blocks_touched(range)])
-    }
-
-    pub fn for_changes(range: &Range<u64>) -> Self {
-        Self::Unchanged(vec![false; blocks_touched(range)])
     }
 }
 
@@ -177,14 +68,6 @@ struct Pending {
     /// Its flow, and what it counts for there.
     weight: Option<(Kind, u32)>,
     beyond: Option<Beyond>,
-}
-
-/// What block status says beyond its range.
-struct Beyond {
-    /// The pieces from this object on look ahead.
-    from_object: u32,
-    /// Those that have finished have found nothing before this byte.
-    empty_until: u64,
 }
 
 struct WriteProgress {
@@ -326,39 +209,6 @@ impl Requests {
         self.pins.range(..layer).next().is_none()
     }
 
-    pub fn look_ahead(&mut self, key: RequestKey, from_object: u32, end: u64) {
-        self.pending[key.0].beyond = Some(Beyond { from_object, empty_until: end });
-    }
-
-    pub fn looks_ahead(&self, key: RequestKey, piece: Extent) -> bool {
-        self.pending[key.0].beyond.as_ref().is_some_and(|it| piece.object.index >= it.from_object)
-    }
-
-    /// Finishes a piece of a read or status request. The blocks have been verified.
-    pub fn finish_read(
-        &mut self,
-        cx: &mut Context,
-        key: RequestKey,
-        at: Extent,
-        blocks: &[Block],
-        empty_after: u32,
-    ) {
-        let looks_ahead = self.looks_ahead(key, at);
-        let pending = &mut self.pending[key.0];
-        if let Some(beyond) = pending.beyond.as_mut().filter(|_| looks_ahead) {
-            let next_object = u64::from(at.object.index) + 1 + u64::from(empty_after);
-            beyond.empty_until = beyond.empty_until.min(next_object * OBJECT_BYTES as u64);
-        }
-        let mut result = Ok(());
-        for (index, block) in at.indices().zip(blocks) {
-            result = result.and(pending.gather(at.object.volume_block(index), &block.content));
-        }
-        if result.is_err() {
-            cx.rare.count(Rare::BlockLost);
-        }
-        self.finish(cx, key, result);
-    }
-
     /// Finishes a piece of a write, for which there was no space. If it `is_repeat`, there may have
     /// been space the first time.
     pub fn refuse(&mut self, cx: &mut Context, key: RequestKey, piece: Extent, is_repeat: bool) {
@@ -448,71 +298,5 @@ impl Pending {
     fn overlap(&self, block: u64) -> Range<u64> {
         let start = block * BLOCK_BYTES as u64;
         start.max(self.range.start)..(start + BLOCK_BYTES as u64).min(self.range.end)
-    }
-
-    fn gather(&mut self, block: u64, content: &Content) -> Result<(), Error> {
-        let overlap = self.overlap(block);
-        let length = (overlap.end - overlap.start) as usize;
-        let from = (overlap.start % BLOCK_BYTES as u64) as usize;
-        let position = (block - self.range.start / BLOCK_BYTES as u64) as usize;
-        match (&mut self.gathered, content) {
-            (Gathered::Unchanged(same), _) => {
-                same[position] = *content == Content::Absent;
-            }
-            (Gathered::Holes(holes), _) => {
-                holes[position] = matches!(content, Content::Absent | Content::Zero);
-            }
-            (_, Content::Lost | Content::GivenUp) => {
-                return Err(Error::Damaged);
-            }
-            (Gathered::Slice(slice), Content::Data { bytes, .. }) => {
-                *slice = Some(bytes.slice(from..from + length));
-            }
-            (Gathered::Buffer(buffer), Content::Data { bytes, .. }) => {
-                let to = (overlap.start - self.range.start) as usize;
-                let bytes = &bytes[from..][..length];
-                if to < buffer.len() {
-                    buffer[to..][..length].copy_from_slice(bytes);
-                } else {
-                    buffer
-                        .reserve_exact((self.range.end - self.range.start) as usize - buffer.len());
-                    buffer.resize(to, 0);
-                    buffer.extend_from_slice(bytes);
-                }
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn into_result(self) -> Result<Answer, Error> {
-        self.error.map_or(Ok(()), Err)?;
-        let length = (self.range.end - self.range.start) as usize;
-        let zeros = || vec![0; length].into();
-        Ok(match self.gathered {
-            Gathered::Nothing => Answer::Done,
-            Gathered::Slice(slice) => Answer::Data(slice.unwrap_or_else(zeros)),
-            Gathered::Buffer(mut buffer) => {
-                buffer.resize(length, 0);
-                Answer::Data(buffer.into())
-            }
-            Gathered::Holes(ref holes) | Gathered::Unchanged(ref holes) => {
-                Answer::Status(self.spans(holes))
-            }
-        })
-    }
-
-    fn spans(&self, holes: &[bool]) -> Vec<Span> {
-        let mut spans: Vec<Span> = Vec::new();
-        let blocks = (self.range.start / BLOCK_BYTES as u64..).map(|block| self.overlap(block));
-        let beyond = self.beyond.as_ref().map(|it| (self.range.end..it.empty_until, &true));
-        for (bytes, &hole) in blocks.zip(holes).chain(beyond.filter(|it| !it.0.is_empty())) {
-            let length = (bytes.end - bytes.start) as u32;
-            match spans.last_mut() {
-                Some(last) if last.hole == hole => last.length += length,
-                _ => spans.push(Span { length, hole }),
-            }
-        }
-        spans
     }
 }

@@ -21,7 +21,7 @@ pub use catalog::{Backup, Origin};
 pub use envelope::FORMAT;
 pub use key::Key;
 pub use part::Piece;
-pub use prune::Retention;
+pub use prune::{KeptAreDamaged, Retention};
 pub use repository::Repository;
 pub use series::Series;
 pub use upload::Upload;

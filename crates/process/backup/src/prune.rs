@@ -2,14 +2,16 @@
 //!
 //! Invariant: a backup that stays takes over what it needs from those that go, in one change of the
 //! catalog. Files are deleted only afterwards, and never a writer's that is in the catalog.
+//! A sound backup goes only if all of its volume's that stay are sound.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 
-use crate::catalog::Writer;
+use crate::catalog::{Catalog, Writer};
 use crate::part::{self, PART_BYTES, Part};
 use crate::{Backup, Series, parallel};
 
@@ -60,6 +62,20 @@ impl Retention {
     }
 }
 
+/// Why a prune has removed nothing.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no backup of {volume} was removed, because some that would stay cannot be restored: {fault}. \
+     Make a sound one with `holdfast backup create {volume} --full`, and remove the damaged ones with \
+     `holdfast backup prune {volume} --forget {}`",
+    Vec::from_iter(backups.iter().map(Backup::name)).join(",")
+)]
+pub struct KeptAreDamaged {
+    volume: String,
+    pub backups: Vec<Backup>,
+    fault: String,
+}
+
 impl Series<'_> {
     /// Removes those backups, and whatever failed commands have left. Gives the bytes that it deleted.
     pub fn prune(self, doomed: &[Backup]) -> Result<u64> {
@@ -72,14 +88,13 @@ impl Series<'_> {
             Ok(())
         })?;
 
-        let (before, mut after) = (claimed.backups, Vec::new());
-        for run in before.split_inclusive(|it| !is_doomed(it)) {
-            match &run[run.iter().rposition(|it| it.is_full).unwrap_or(0)..] {
-                [.., last] if is_doomed(last) => {}
-                [alone] => after.push(alone.clone()),
-                several => after.push(self.merge(writer, several)?),
-            }
-        }
+        let before = &claimed.backups;
+        let after = self
+            .check_kept(&claimed, is_doomed)
+            .and_then(|()| self.merge_into_kept(writer, before, is_doomed));
+        // A rival's sweep would look like damage.
+        ensure!(after.is_ok() || self.catalog()?.pruner == Some(writer), overtaken());
+        let after = after?;
 
         self.change(|catalog| {
             if catalog.pruner != Some(writer) {
@@ -87,7 +102,7 @@ impl Series<'_> {
                 return Ok(());
             }
             // Only a pruner takes backups away, so these are still the first.
-            ensure!(catalog.backups.starts_with(&before), overtaken());
+            ensure!(catalog.backups.starts_with(before), overtaken());
             if before.last().is_some_and(is_doomed) {
                 let is_needed = match catalog.backups.get(before.len()) {
                     Some(next) => !next.is_full,
@@ -114,6 +129,52 @@ impl Series<'_> {
             Ok(())
         })?;
         Ok(())
+    }
+
+    /// Reads what each backup that stays depends on, except what all that go depend on too: damage there
+    /// leaves no sound one to lose. So dropping the oldest of a chain reads only increments.
+    fn check_kept(self, catalog: &Catalog, is_doomed: impl Fn(&Backup) -> bool) -> Result<()> {
+        let (doomed, kept): (Vec<_>, Vec<_>) = catalog.backups.iter().partition(|it| is_doomed(it));
+        let (mut faults, mut backups) = (HashMap::new(), Vec::new());
+        for backup in kept {
+            let chain = catalog.chain(backup.id).expect("it is in the catalog");
+            let shared = doomed
+                .iter()
+                .filter(|it| it.origin.volume() == backup.origin.volume())
+                .map(|gone| chain.iter().position(|it| it.id == gone.id).map_or(0, |at| at + 1));
+            let unshared = &chain[shared.min().unwrap_or(chain.len())..];
+            for link in unshared {
+                if let Entry::Vacant(unread) = faults.entry(link.id) {
+                    unread.insert(self.faults_in(link, drop)?.pop());
+                }
+            }
+            if unshared.iter().any(|it| faults[&it.id].is_some()) {
+                backups.push(backup.clone());
+            }
+        }
+        match faults.into_values().flatten().min() {
+            Some(fault) => {
+                Err(KeptAreDamaged { volume: self.volume.into(), backups, fault }.into())
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn merge_into_kept(
+        self,
+        writer: Writer,
+        backups: &[Backup],
+        is_doomed: impl Fn(&Backup) -> bool,
+    ) -> Result<Vec<Backup>> {
+        let mut kept = Vec::new();
+        for run in backups.split_inclusive(|it| !is_doomed(it)) {
+            match &run[run.iter().rposition(|it| it.is_full).unwrap_or(0)..] {
+                [.., last] if is_doomed(last) => {}
+                [alone] => kept.push(alone.clone()),
+                several => kept.push(self.merge(writer, several)?),
+            }
+        }
+        Ok(kept)
     }
 
     /// The last of these, made to need none of the others. A part that is small or mostly overwritten

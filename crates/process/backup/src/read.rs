@@ -96,7 +96,11 @@ impl<'a> Series<'a> {
         Ok(())
     }
 
-    fn faults_in(self, backup: &Backup, mut advance: impl FnMut(u64)) -> Result<Vec<String>> {
+    pub(crate) fn faults_in(
+        self,
+        backup: &Backup,
+        mut advance: impl FnMut(u64),
+    ) -> Result<Vec<String>> {
         let judge =
             |error| if BadFile::is_loss(&error) { Ok(error.to_string()) } else { Err(error) };
         let parts = match self.parts_of(backup) {

@@ -250,6 +250,37 @@ fn any_file_that_is_damaged_is_refused_by_name() -> Result<()> {
 }
 
 #[test]
+fn no_sound_backup_is_pruned_in_favour_of_a_damaged_one() -> Result<()> {
+    // Two chains of two. Each row has the backup that is damaged, and the sound one that is to go.
+    for (damaged, doomed) in [(1, 0), (2, 0), (2, 1), (3, 1), (3, 2), (0, 2)] {
+        let (folder, repository) = fresh(None)?;
+        let (series, mut disk, mut made) = (repository.series("db")?, Disk::filled(1, 0), vec![]);
+        let mut part = PathBuf::new();
+        for number in 0..4 {
+            let before = files(folder.path());
+            // A part this large is taken over by name, and not packed anew.
+            disk = Disk::filled(3 * MIB, disk.random.next_u64());
+            let origin = Origin { size_bytes: disk.bytes.len() as u64, ..Origin::default() };
+            let base = series.backups()?.pop().filter(|_| number % 2 == 1);
+            made.push(disk.finish(&series.begin(origin, base.as_ref())?)?);
+            if number == damaged {
+                let new = files(folder.path()).into_iter().filter(|it| !before.contains(it));
+                part = new.max_by_key(|it| stored_bytes(it)).unwrap();
+            }
+        }
+        let mut bytes = fs::read(&part)?;
+        bytes[1 << 20] ^= 1;
+        fs::write(&part, bytes)?;
+
+        let why = refusal(series.prune(&[made[doomed].0.clone()]));
+        assert!(why.contains(part.to_str().unwrap()) && why.contains(&made[damaged].0.name()));
+        series.prune(&Vec::from_iter(made.drain(damaged..=damaged | 1).map(|it| it.0)))?;
+        expect_whole(series, &made)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn pruning_in_the_middle_of_a_backup_loses_nothing() -> Result<()> {
     let (_folder, repository) = fresh(None)?;
     let (series, mut disk) = (repository.series("db")?, Disk::filled(48 * MIB, 1));

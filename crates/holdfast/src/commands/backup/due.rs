@@ -1,12 +1,12 @@
 //! The steps of `holdfast backup run`.
 //!
-//! Invariant: it keeps nothing of its own. A volume stays due until its backup has been made and pruned,
+//! Invariant: it keeps nothing of its own. A volume stays due until its backup has been made,
 //! so the next run, on any machine, takes up what this one has left.
 
 use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
-use holdfast_backup::{Backup, Repository, Retention};
+use holdfast_backup::{Backup, KeptAreDamaged, Repository, Retention};
 use holdfast_manager::api::{Listing, VolumeInfo, VolumeSettings};
 use holdfast_trust::unix_time;
 use rayon::prelude::*;
@@ -59,14 +59,19 @@ fn back_up(
     if !if_found(client.show(name))?.as_ref().is_some_and(is_due) {
         return Ok(None);
     }
-    let backup =
-        create::run(repository, gateway, &Named { volume: name.clone(), name: None }, false)?;
-    if let Some(schedule) = client.show(name)?.schedules.backups {
+    let named = Named { volume: name.clone(), name: None };
+    let backup = create::run(repository, gateway, &named, false)?;
+    let pruned = client.show(name)?.schedules.backups.map_or(Ok(0), |schedule| {
         let series = repository.series(name)?;
         let retention = Retention { last: schedule.keep.get().into(), ..Retention::default() };
-        series.prune(&retention.expired(&series.backups()?))?;
+        series.prune(&retention.expired(&series.backups()?))
+    });
+    let damaged = pruned.as_ref().err().and_then(|it| it.downcast_ref::<KeptAreDamaged>());
+    if damaged.is_some_and(|it| it.backups.contains(&backup)) {
+        create::run(repository, gateway, &named, true)?;
     }
+    // Were it to stay due, a backup every few minutes would push the older ones out.
     let backed_up_at = Some(backup.origin.unix_time);
     client.set(name, &VolumeSettings { backed_up_at, ..VolumeSettings::default() })?;
-    Ok(Some(backup))
+    pruned.and(Ok(Some(backup)))
 }

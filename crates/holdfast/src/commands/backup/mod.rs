@@ -108,6 +108,8 @@ enum Action {
         place: Place,
     },
     /// Remove the backups, of one volume or of each, that no rule keeps. The newest always stays.
+    ///
+    /// It removes none of a volume's backups if that would leave a damaged one in place of a sound one.
     Prune {
         volume: Option<String>,
         #[command(flatten)]
@@ -152,6 +154,10 @@ struct Keep {
     #[arg(long, value_name = "BACKUP", requires = "volume")]
     #[arg(conflicts_with_all = ["keep_last", "keep_within", "keep_daily", "keep_weekly", "keep_none"])]
     forget_volume_of: Option<String>,
+    /// Remove just these backups, such as those that `verify` finds damaged.
+    #[arg(long, value_name = "BACKUP,...", value_delimiter = ',', requires = "volume")]
+    #[arg(conflicts_with_all = ["keep_last", "keep_within", "keep_daily", "keep_weekly", "keep_none", "forget_volume_of"])]
+    forget: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -337,6 +343,9 @@ fn prune(
         let backups = series.backups()?;
         let doomed = match &keep.forget_volume_of {
             Some(name) => series.of_same_volume_as(name)?,
+            None if !keep.forget.is_empty() => {
+                keep.forget.iter().map(|it| series.find(Some(it))).collect::<Result<_>>()?
+            }
             None if keep.keep_none => backups,
             None => retention.expired(&backups),
         };

@@ -11,6 +11,8 @@ use holdfast_map::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::slow_commits::DriveWait;
+
 /// The most blocks of data in one write. Zeroes and reads may span a whole object.
 pub const MAX_WRITE_BLOCKS: u16 = 64;
 /// A stream may have this many blocks in writes not yet reported durable (a zero counts as one),
@@ -239,6 +241,8 @@ pub struct Progress {
     /// How many `NoSpace` replies the stream has been sent so far. A lane that has seen fewer must
     /// not believe this report.
     pub refused: u64,
+    /// Over the writes that this report is the first to call durable. It is only shown to operators.
+    pub drive_wait: Option<DriveWait>,
     /// The group's durable watermark.
     pub saved: SavedReceipt,
     /// 0 unless another volume has lately made a light request of the primary's shard. Otherwise how

@@ -8,6 +8,8 @@ use holdfast_block::VolumeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::slow_commits::SlowCommit;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Counts {
     pub reads: u64,
@@ -121,6 +123,8 @@ pub struct Traffic {
     pub commits: Waits,
     /// The few volumes that are stalled longest, or else make the most requests.
     pub busiest: Vec<VolumeTraffic>,
+    /// Each volume's slowest, if that is among its slowest of late.
+    pub slow_commits: Vec<(VolumeId, SlowCommit)>,
 }
 
 impl Traffic {

@@ -5,14 +5,19 @@
 //! A **commit** is a write with FUA, or a flush that follows writes. Its wait is that of the flush
 //! and of the last write before it, so the time that the guest spends between them is left out.
 
+mod causes;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_block::{Time, VolumeId};
+use holdfast_wire::slow_commits::DriveWait;
 use holdfast_wire::traffic::{Counts, Traffic, VolumeTraffic, Waits};
 use rustc_hash::FxHashMap;
 
+use self::causes::{Holdups, Wait, micros};
 use crate::guest::NOBODY;
 use crate::{ClientId, Request};
 
@@ -36,6 +41,8 @@ pub struct Meter {
     commits: Waits,
     /// Of any volume. A guest that has lost its own gets errors when that is no longer here.
     failed_at: Option<Time>,
+    /// When a primary last answered a write, and when that had been sent.
+    answered_write: (Time, Time),
 }
 
 /// What a request carries from its arrival to its answer.
@@ -45,6 +52,7 @@ pub struct Stamp {
     kind: Kind,
     bytes: u32,
     arrived: Time,
+    unread_micros: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -67,7 +75,8 @@ struct Gauge {
     /// The last answer, or the arrival that ended an idle spell.
     moved_at: Time,
     /// Of the last write since the last flush.
-    write_wait: Option<Duration>,
+    write_wait: Option<Wait>,
+    holdups: Holdups,
     failed_at: Option<Time>,
     refused: Option<Refused>,
 }
@@ -105,6 +114,12 @@ impl Gauge {
         self.old.range_mut(arrived..).next().map_or(&mut self.young, |(_, count)| count)
     }
 
+    fn note_commit(&mut self, write: Option<Wait>, last: Wait) {
+        let before = write.map_or(Duration::ZERO, |it| it.since_arrival());
+        self.window_commits.record(before + last.since_arrival());
+        self.holdups.note_commit(write, last);
+    }
+
     fn strike_off(&mut self, stamp: Stamp) {
         match self.old.range_mut(stamp.arrived..).next() {
             Some((&end, 1)) => _ = self.old.remove(&end),
@@ -126,6 +141,7 @@ impl Gauge {
 impl Meter {
     pub fn arrive(&mut self, now: Time, volume: VolumeId, request: &Request) -> Stamp {
         let gauge = self.volumes.entry(volume).or_default();
+        let unread_micros = micros(gauge.holdups.unread_for(now, gauge.moved_at));
         if gauge.is_idle() {
             gauge.moved_at = now;
         }
@@ -138,7 +154,7 @@ impl Meter {
             Request::Zero { fua, .. } => (write(fua), 0),
             Request::Flush => (Kind::Flush, 0),
         };
-        Stamp { volume, kind, bytes, arrived: now }
+        Stamp { volume, kind, bytes, arrived: now, unread_micros }
     }
 
     pub fn answer(&mut self, now: Time, stamp: Stamp, succeeded: bool) {
@@ -153,7 +169,13 @@ impl Meter {
         {
             it.has_run |= stamp.arrived >= it.last + PAUSED_WITHIN;
         }
-        let (counts, wait) = (&mut gauge.window, now - stamp.arrived);
+        let sent = match self.answered_write {
+            (answered, sent) if answered == now && stamp.kind != Kind::Flush => sent,
+            _ => stamp.arrived,
+        };
+        let unread = Duration::from_micros(stamp.unread_micros.into());
+        let wait = Wait { unread, arrived: stamp.arrived, sent, answered: now };
+        let counts = &mut gauge.window;
         match stamp.kind {
             _ if !succeeded => {
                 counts.errors += 1;
@@ -168,16 +190,33 @@ impl Meter {
                 counts.written_bytes += u64::from(stamp.bytes);
                 match stamp.kind {
                     Kind::Write => gauge.write_wait = Some(wait),
-                    _ => gauge.window_commits.record(wait),
+                    _ => gauge.note_commit(None, wait),
                 }
             }
             Kind::Flush => {
                 counts.flushes += 1;
                 if let Some(write_wait) = gauge.write_wait.take() {
-                    gauge.window_commits.record(write_wait + wait);
+                    gauge.note_commit(Some(write_wait), wait);
                 }
             }
         }
+    }
+
+    /// Call it just before the write's request may be answered.
+    pub fn note_answered_write(&mut self, now: Time, sent_at: Time) {
+        self.answered_write = (now, sent_at);
+    }
+
+    pub fn note_limited(&mut self, volume: VolumeId, span: Range<Time>) {
+        self.volumes.entry(volume).and_modify(|it| it.holdups.limited = span);
+    }
+
+    pub fn note_opened(&mut self, now: Time, volume: VolumeId) {
+        self.volumes.entry(volume).and_modify(|it| it.holdups.reopened = now);
+    }
+
+    pub fn note_drive_wait(&mut self, now: Time, volume: VolumeId, wait: DriveWait) {
+        self.volumes.entry(volume).and_modify(|it| it.holdups.note_drive_wait(now, wait));
     }
 
     /// The volume counts as stalled from now on, until its guest runs again or this client leaves.
@@ -232,6 +271,7 @@ impl Meter {
                 stalled_for: totals.stalled_for,
             });
             gauge.window_commits.clear();
+            traffic.slow_commits.extend(gauge.holdups.close_window(now).map(|it| (volume, it)));
         }
         self.volumes.retain(|&volume, _| is_here(volume));
         traffic.busiest.sort_unstable_by_key(|volume| Reverse(volume.interest()));
@@ -260,118 +300,4 @@ impl Meter {
 }
 
 #[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-
-    use super::*;
-
-    const VOLUME: VolumeId = VolumeId(7);
-
-    fn at(millis: u64) -> Time {
-        Time(millis * 1_000_000)
-    }
-
-    #[test]
-    fn a_guest_that_was_refused_space_is_stalled_until_it_runs_or_leaves() {
-        for leaves in [false, true] {
-            let (mut meter, read) = (Meter::default(), Request::Read { offset: 0, length: 4096 });
-            let stamp = meter.arrive(at(0), VOLUME, &read);
-            meter.answer(at(1), stamp, false);
-            // The first of these has just left.
-            for client in [ClientId(0), ClientId(1), NOBODY] {
-                meter.refuse_for_space(at(1), stamp, client);
-            }
-            meter.forget_clients(|it| it == ClientId(1));
-            serve(&mut meter, &read, 2, 3);
-            serve(&mut meter, &Request::Flush, 200, 201);
-            (1..60).for_each(|second| meter.close_window(at(second * 1000), |_| true));
-            assert!(meter.is_stopped_for_space(VOLUME));
-            match leaves {
-                true => meter.forget_clients(|_| false),
-                false => serve(&mut meter, &read, 59_500, 59_501),
-            }
-            meter.close_window(at(60_000), |_| true);
-            assert!(meter.totals().all(|it| it.1.stalled_for.is_none()));
-        }
-    }
-
-    fn serve(meter: &mut Meter, request: &Request, from: u64, to: u64) {
-        let stamp = meter.arrive(at(from), VOLUME, request);
-        meter.answer(at(to), stamp, true);
-    }
-
-    #[test]
-    fn a_commit_leaves_out_the_guests_own_time_and_idle_flushes() {
-        let mut meter = Meter::default();
-        let write = Request::Write { offset: 0, data: Bytes::from(vec![0; 4096]), fua: false };
-        serve(&mut meter, &write, 0, 1);
-        serve(&mut meter, &Request::Flush, 300, 302);
-        serve(&mut meter, &Request::Flush, 400, 450);
-        meter.close_window(at(500), |_| true);
-        let Traffic { per_second, commits, .. } = meter.last_window();
-        assert_eq!((commits.count(), commits.sum()), (1, Duration::from_millis(3)));
-        assert_eq!((per_second.written_bytes, per_second.flushes), (8192, 4));
-    }
-
-    /// As when the gateway cannot reach one primary, or a resent write waits for room while reads go on.
-    #[test]
-    fn a_request_that_is_left_behind_is_a_stall_although_others_are_answered() {
-        let mut meter = Meter::default();
-        let left = meter.arrive(at(500), VOLUME, &Request::Flush);
-        let mut latest = meter.arrive(at(500), VOLUME, &Request::Flush);
-        for second in 1..=30 {
-            let (now, before) = (at(second * 1000), latest);
-            latest = meter.arrive(now, VOLUME, &Request::Flush);
-            meter.answer(now, before, true);
-            if second == 20 {
-                meter.answer(now, left, true);
-            }
-            meter.close_window(now, |_| true);
-            let expected = (6..20).contains(&second).then(|| Duration::from_secs(second - 1));
-            assert_eq!(meter.last_window().busiest[0].stalled_for, expected, "at {second} s");
-        }
-    }
-
-    /// As when the requests for a lost block fail one by one.
-    #[test]
-    fn a_request_keeps_its_age_when_an_older_one_is_answered() {
-        let mut meter = Meter::default();
-        let first = meter.arrive(at(500), VOLUME, &Request::Flush);
-        meter.close_window(at(1000), |_| true);
-        let second = meter.arrive(at(1500), VOLUME, &Request::Flush);
-        (2..20).for_each(|it| meter.close_window(at(it * 1000), |_| true));
-        meter.answer(at(19_900), first, false);
-        meter.close_window(at(20_000), |_| true);
-        assert_eq!(meter.last_window().busiest[0].stalled_for, Some(Duration::from_secs(18)));
-        meter.answer(at(20_100), second, false);
-        meter.close_window(at(21_000), |_| true);
-        assert_eq!(meter.last_window().busiest[0].stalled_for, None);
-    }
-
-    #[test]
-    fn one_error_shows_for_five_minutes_even_if_its_volume_has_left() {
-        for is_here in [true, false] {
-            let mut meter = Meter::default();
-            let stamp = meter.arrive(at(0), VOLUME, &Request::Flush);
-            meter.close_window(at(500), |_| is_here);
-            assert!(!meter.has_recent_errors());
-            meter.answer(at(1000), stamp, false);
-            for (millis, is_shown) in [(2000, true), (300_000, true), (301_000, false)] {
-                meter.close_window(at(millis), |_| is_here);
-                assert_eq!(meter.has_recent_errors(), is_shown);
-                assert_eq!(meter.totals().any(|it| it.1.has_recent_errors), is_shown && is_here);
-            }
-        }
-    }
-
-    #[test]
-    fn a_stall_shows_before_it_ends() {
-        let mut meter = Meter::default();
-        let stamp = meter.arrive(at(5000), VOLUME, &Request::Flush);
-        meter.close_window(at(7000), |_| true);
-        assert_eq!(meter.last_window().busiest[0].stalled_for, Some(Duration::from_secs(2)));
-        meter.answer(at(7100), stamp, true);
-        meter.close_window(at(8000), |_| true);
-        assert_eq!(meter.last_window().busiest[0].stalled_for, None);
-    }
-}
+mod tests;

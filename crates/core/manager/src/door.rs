@@ -125,14 +125,18 @@ fn vet_report(
         unreached,
         traffic,
     } = report;
-    let Traffic { per_second: _, commits_per_second: _, commits, busiest } = &traffic;
+    let Traffic { per_second: _, commits_per_second: _, commits, busiest, slow_commits } = &traffic;
     if !commits.is_sound() || busiest.len() > Traffic::MOST_BUSIEST {
         return Err("its figures of traffic are too long");
     }
     let is_own = |&&VolumeTraffic { volume, per_second: _, commit_p99: _, stalled_for: _ }: &&_| {
         map.is_granted(lane, volume)
     };
-    let traffic = Traffic { busiest: busiest.iter().filter(is_own).copied().collect(), ..traffic };
+    let busiest = busiest.iter().filter(is_own).copied().collect();
+    let own = slow_commits.iter().copied().filter(|it| map.is_granted(lane, it.0));
+    let mut one_each = BTreeMap::new();
+    one_each.extend(own);
+    let traffic = Traffic { busiest, slow_commits: one_each.into_iter().collect(), ..traffic };
     lost_groups.truncate(MOST_ROUTES);
     lost_groups.shrink_to_fit();
 

@@ -35,6 +35,7 @@ mod openings;
 mod peers;
 mod sightings;
 mod sizes;
+mod slow_commits;
 pub mod synthetic;
 mod twins;
 

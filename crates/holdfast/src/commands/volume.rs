@@ -1,5 +1,7 @@
 //! `holdfast volume`. Invariant: stdout carries only what a script would want to read.
 
+mod tables;
+
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,12 +18,11 @@ use holdfast_map::{AttachmentId, CacheMode, RateLimits};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::{Client, Deletion, Opening};
 
+use self::tables::{list, show, slow_commits};
 use super::hypervisor::GuestArgs;
 use super::project::{Owner, parse_label};
 use crate::listing::{print_json, print_table, word};
-use crate::units::{
-    NewSize, date, format_if_known, format_size, parse_duration, parse_new_size, parse_size,
-};
+use crate::units::{NewSize, date, format_size, parse_duration, parse_new_size, parse_size};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -117,6 +118,11 @@ enum Action {
     /// Describe one volume.
     Show {
         /// Or its id, by which metrics and alerts may know it.
+        name: String,
+    },
+    /// List a volume's slowest commits of the last ten minutes, and where each waited.
+    Slow {
+        /// Or its id.
         name: String,
     },
     /// Grow a volume, attached or not. A vhost-user guest sees that at once. For a running NBD guest, run
@@ -433,6 +439,10 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             })?;
             if json { print_json(&volumes) } else { list(&volumes) }
         }
+        Action::Slow { name } => {
+            let commits = client.slow_commits(&find(&client, &name)?.name)?;
+            if json { print_json(&commits) } else { slow_commits(&name, commits) }
+        }
         Action::Show { name } if json => print_json(&find(&client, &name)?),
         Action::Show { name } => show(find(&client, &name)?),
     }
@@ -447,72 +457,4 @@ fn find(client: &Client, name: &str) -> anyhow::Result<VolumeInfo> {
         }
         (shown, _) => Ok(shown?),
     }
-}
-
-fn list(volumes: &[VolumeInfo]) -> anyhow::Result<()> {
-    let heading = ["NAME", "SIZE", "CACHE", "STATE", "GATEWAY", "CLIENTS", "USED", "PROJECT"]
-        .map(String::from);
-    print_table([heading].into_iter().chain(volumes.iter().map(|volume| {
-        [
-            volume.name.clone(),
-            format_size(volume.size_bytes),
-            word(&volume.cache),
-            word(&volume.state),
-            volume.gateway.clone().unwrap_or("-".into()),
-            volume.clients.to_string(),
-            format_if_known(volume.used_bytes),
-            volume.project.clone(),
-        ]
-    })))
-}
-
-fn show(volume: VolumeInfo) -> anyhow::Result<()> {
-    let groups: Vec<_> = volume.groups.iter().map(ToString::to_string).collect();
-    let attachments = volume.attachments.iter().chain(&volume.deposed).map(|it| {
-        let holder = it.holder.as_ref().map_or(String::new(), |name| format!(" for {name}"));
-        let text = format!("{} {} on {}{holder}", it.id, word(&it.state), it.gateway);
-        ["attachment".to_owned(), text]
-    });
-    let attachments = Vec::from_iter(attachments);
-    let seconds = volume.limits.seconds_of_burst();
-    let fields = [
-        ("name", Some(volume.name)),
-        ("id", Some(volume.id.to_string())),
-        ("project", Some(volume.project)),
-        ("created", volume.created_at.map(date)),
-        ("protected", volume.protected.then(|| "yes".to_owned())),
-        ("size", Some(format_size(volume.size_bytes))),
-        ("used", Some(format_if_known(volume.used_bytes))),
-        ("freeable", Some(format_if_known(volume.freeable_bytes))),
-        ("cache", Some(word(&volume.cache))),
-        ("iops limit", volume.limits.iops.map(|it| it.to_string())),
-        ("bandwidth limit", volume.limits.bytes_per_second.map(|it| format_size(it.get()) + "/s")),
-        ("iops burst", volume.limits.burst_iops.map(|it| format!("{it} for {seconds}s"))),
-        (
-            "bandwidth burst",
-            volume
-                .limits
-                .burst_bytes_per_second
-                .map(|it| format!("{}/s for {seconds}s", format_size(it.get()))),
-        ),
-        ("serial", Some(volume.serial)),
-        ("state", Some(word(&volume.state))),
-        ("failure", volume.failure),
-        ("gateway", volume.gateway),
-        ("uri", volume.uri),
-        ("clients", Some(volume.clients.to_string())),
-        ("generation", Some(volume.generation.to_string())),
-        ("snapshots", Some(volume.snapshots.to_string())),
-        ("snapshot schedule", volume.schedules.snapshots.map(super::schedule::describe)),
-        ("backup schedule", volume.schedules.backups.map(super::schedule::describe)),
-        ("last scheduled backup", volume.schedules.backed_up_at.map(date)),
-        ("parents", Some(volume.parents.join(" ")).filter(|parents| !parents.is_empty())),
-        ("flattening", volume.flattening.then(|| "yes".to_owned())),
-        ("merging", volume.merging.then(|| "yes".to_owned())),
-        ("groups", Some(groups.join(" "))),
-    ];
-    let fields = fields.into_iter().filter_map(|(label, value)| Some([label.to_owned(), value?]));
-    let labels =
-        volume.labels.iter().map(|(key, value)| ["label".to_owned(), format!("{key}={value}")]);
-    print_table(fields.chain(labels).chain(attachments))
 }

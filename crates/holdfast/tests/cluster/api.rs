@@ -204,6 +204,7 @@ fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
     api.ask("unexportSnapshot", then, Value::Null)?;
     api.ask("detachVolume", db, json!({}))?;
     api.await_state("showVolume", db, "detached")?;
+    api.ask("listSlowCommits", db, Value::Null)?;
     api.ask("checkDelete", &["copy"], Value::Null)?;
     api.ask("rollBack", then, json!({"token": 4}))?;
     api.ask("renameVolume", &["copy"], json!({"id": clone["id"], "to": "twin"}))?;

@@ -6,7 +6,9 @@ use anyhow::Result;
 use holdfast_campaign::{Cluster, Spec, eventually};
 use holdfast_drive::sim::{Faults, set_faults};
 
-use crate::support::{MIB, connect, expect_at, noise, save, spec_with};
+use crate::support::{
+    MIB, connect, expect_at, json, noise, one_drive_each, refused, save, spec_with,
+};
 
 #[test]
 fn a_limping_drive_is_left_out_until_it_keeps_up_again() -> Result<()> {
@@ -42,5 +44,32 @@ fn a_limping_drive_is_left_out_until_it_keeps_up_again() -> Result<()> {
     commit_until("the drive to return", &|status| !status.contains("limping"))?;
     cluster.wait_healthy()?;
     expect_at(&mut disk, 0, &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn volume_slow_says_where_commits_waited() -> Result<()> {
+    let cluster = Cluster::up(one_drive_each())?;
+    let mut disk = connect(&cluster.volume("disk", "--size 16M")?)?;
+    refused(&mut cluster.command("volume slow dusk"), "no volume named")?;
+    let mut commit_until = |cause: &str| {
+        eventually(cause, || {
+            save(&mut disk, &noise(1, 4096))?;
+            let commits = json(&cluster, "volume slow disk")?;
+            let is_it = |it: &&serde_json::Value| {
+                it[cause].as_u64() > it["wait_us"].as_u64().map(|wait| (wait / 2).max(20_000))
+            };
+            Ok(commits.as_array().into_iter().flatten().find(is_it).cloned())
+        })
+    };
+    let drive = cluster.process("server2")?.drives.remove(0);
+    set_faults(&drive, Faults::slow(Duration::from_millis(30)))?;
+    let commit = commit_until("drive_us")?;
+    assert!(commit["drive"].as_str().is_some_and(|it| it.starts_with("server2:")), "{commit}");
+    set_faults(&drive, Faults::default())?;
+    json(&cluster, "volume limit disk --iops 2")?;
+    commit_until("limit_us")?;
+    let table = cluster.command("volume slow disk").output()?.stdout;
+    assert!(String::from_utf8(table)?.contains("server2:"));
     cluster.finish()
 }

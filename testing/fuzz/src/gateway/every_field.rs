@@ -7,6 +7,7 @@ use holdfast_block::{Checksum, Extent, LayerId, Layers, ObjectKey, Padding};
 use holdfast_map::{Move, SavedReceipt};
 use holdfast_wire::control::{Parents, VolumeReport, VolumeState};
 use holdfast_wire::relay::{self, Question};
+use holdfast_wire::slow_commits::{Causes, DriveWait, SlowCommit};
 use holdfast_wire::stream::{Merge, Read, Write};
 use holdfast_wire::traffic::{Traffic, VolumeTraffic};
 
@@ -309,7 +310,10 @@ fn of_a_report_with(it: Intruder, step: Move) {
             commit_p99,
             stalled_for,
         }];
-        let mut traffic = Traffic { busiest, ..Traffic::default() };
+        let drive = Some(DriveWait { micros: 1, drive: holdfast_block::DriveId(1) });
+        let causes = Causes { drive, ..Causes::default() };
+        let slow_commits = vec![(own, SlowCommit { ended: 1, causes })];
+        let mut traffic = Traffic { busiest, slow_commits, ..Traffic::default() };
         traffic.commits.record(Duration::from_micros(20));
         let (volumes, lost_groups) = ([own, it.shared].map(report).into(), vec![GroupId(0)]);
         let (receipt, forgotten) = (it.receipt, vec![it.grants[&own].attachment]);

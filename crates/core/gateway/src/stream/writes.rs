@@ -296,6 +296,7 @@ impl Writes {
             cx.scheduler.finish(cx.now, write.ticket);
             self.word.note(write.sent_at);
             self.is_written |= matches!(write.debt, Debt::Answer(_, ack) if ack != Ack::CopyUp);
+            cx.meter.note_answered_write(cx.now, write.sent_at);
             Self::settle(cx, outstanding, write.debt);
         }
         self.sent -= count;
@@ -338,6 +339,7 @@ impl Writes {
         match outstanding.retention.keep(cx, guest, write.extent, &write.contents) {
             Some(kept) => {
                 write.debt = Debt::Durability(kept);
+                cx.meter.note_answered_write(cx.now, write.sent_at);
                 outstanding.requests.finish(cx, request, Ok(()));
             }
             // For good: retained later, it would be replayed over the writes that follow it.

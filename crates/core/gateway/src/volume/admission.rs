@@ -46,6 +46,7 @@ impl Volume {
             self.throttle.note_visitor();
         }
         if cx.now < self.throttle.opens_at() {
+            cx.meter.note_limited(self.spec().id, cx.now..self.throttle.opens_at());
             self.wake_when_open(cx);
         }
     }

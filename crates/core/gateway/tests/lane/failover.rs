@@ -140,8 +140,15 @@ fn a_report_from_an_earlier_stream_is_ignored() {
     rig.groups[0].reply(Reply::Closed(stream::Closure::Reset));
     rig.settle();
     assert_eq!(rig.ask(write(0, 1)), DONE);
-    let late =
-        Progress { epoch, held: 1, durable: 1, refused: 0, saved: SavedReceipt::NONE, rivals: 0 };
+    let late = Progress {
+        epoch,
+        held: 1,
+        durable: 1,
+        refused: 0,
+        drive_wait: None,
+        saved: SavedReceipt::NONE,
+        rivals: 0,
+    };
     rig.groups[0].outbox.push_back(ToLane { stream, reply: Reply::Progress(late) });
     assert_eq!(rig.ask(Request::Flush), None);
 }

@@ -65,7 +65,15 @@ fn blocks_of(write: &Write) -> impl Iterator<Item = (u64, Content)> {
 }
 
 fn no_progress(epoch: Epoch) -> Progress {
-    Progress { epoch, held: 0, durable: 0, refused: 0, saved: SavedReceipt::NONE, rivals: 0 }
+    Progress {
+        epoch,
+        held: 0,
+        durable: 0,
+        refused: 0,
+        drive_wait: None,
+        saved: SavedReceipt::NONE,
+        rivals: 0,
+    }
 }
 
 impl Primary {

@@ -277,7 +277,15 @@ impl Town {
                 let (at, held) = (self.queue(cost_of(write.extent.count.into())), write.number);
                 let saved = SavedReceipt::NONE;
                 let report = |durable| {
-                    Reply::Progress(Progress { epoch, held, durable, refused: 0, saved, rivals })
+                    Reply::Progress(Progress {
+                        epoch,
+                        held,
+                        durable,
+                        refused: 0,
+                        drive_wait: None,
+                        saved,
+                        rivals,
+                    })
                 };
                 let early = write.report_held.then(|| (at, report(0)));
                 early.into_iter().chain([(at + self.physics.flush, report(held))]).collect()

@@ -14,6 +14,7 @@ mod peers;
 mod places;
 mod projects;
 mod schedules;
+mod slow_commits;
 mod snapshots;
 mod status;
 mod trash;
@@ -42,6 +43,7 @@ pub use projects::{
     ProjectSettings, Quota,
 };
 pub use schedules::{Schedule, Schedules};
+pub use slow_commits::SlowCommitInfo;
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
     DriveCondition, DriveStatus, Failover, GatewayStatus, GroupCounts, LostBlock, Problem,
@@ -118,6 +120,9 @@ pub enum Request {
         name: String,
         id: Option<VolumeId>,
         with_snapshots: bool,
+    },
+    ListSlowCommits {
+        name: String,
     },
     /// Changes nothing. Refused as that would be once the volume is detached, so that no guest is disturbed in vain.
     CheckDelete {
@@ -364,6 +369,7 @@ pub enum Response {
     Gateways(Vec<GatewayInfo>),
     Snapshot(SnapshotInfo),
     Snapshots(Vec<SnapshotInfo>),
+    SlowCommits(Vec<SlowCommitInfo>),
     Status(Box<Status>),
     Activity(Activity),
     MapRebuild(Box<MapRebuild>),

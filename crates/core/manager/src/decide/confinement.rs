@@ -43,6 +43,7 @@ fn target(request: &mut Request) -> Result<(Target<'_>, Option<&mut Option<Strin
         | Grow { name, .. }
         | Limit { name, .. }
         | CheckDelete { name, .. }
+        | ListSlowCommits { name }
         | Attach { name, .. }
         | Invite { name, .. }
         | Dismiss { name }
@@ -143,6 +144,7 @@ pub fn redact(map: &Mirror, own: &str, mut response: Response) -> Response {
     match &mut response {
         Response::Volume(volume) => of_volume(volume),
         Response::Volumes(volumes) => volumes.iter_mut().for_each(of_volume),
+        Response::SlowCommits(commits) => commits.iter_mut().for_each(|it| it.drive = None),
         Response::Snapshot(snapshot) => of_snapshot(snapshot),
         Response::Snapshots(snapshots) => snapshots.iter_mut().for_each(of_snapshot),
         _ => {}

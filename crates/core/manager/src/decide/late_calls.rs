@@ -130,6 +130,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::List { .. }
         | Request::Show { .. }
         | Request::CheckDelete { .. }
+        | Request::ListSlowCommits { .. }
         | Request::ShowAttachment { .. }
         | Request::ListGateways
         | Request::ShowUpgrade

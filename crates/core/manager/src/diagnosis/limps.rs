@@ -52,10 +52,7 @@ pub fn describe(map: &Mirror, limper: Limper) -> (LimpKind, String) {
     let server_name =
         |id: ServerId| records().find(|it| it.shard.server == id).map_or("(gone)", |it| &it.server);
     match limper {
-        Limper::Drive(id) => {
-            let place = map.drives.get(&id).map(|it| format!("{}:{}", it.server, it.slot));
-            (LimpKind::Drive, place.unwrap_or(id.to_string()))
-        }
+        Limper::Drive(id) => (LimpKind::Drive, map.place_of(id)),
         Limper::Server(id) => (LimpKind::Server, server_name(id).to_owned()),
         Limper::Path { from, server } => {
             let rack = records().find(|it| RackId::named(&it.rack) == from);

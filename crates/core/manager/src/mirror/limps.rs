@@ -58,6 +58,12 @@ impl Limper {
 }
 
 impl Mirror {
+    /// `SERVER:SLOT`, or else the id of a drive that has gone.
+    pub fn place_of(&self, drive: DriveId) -> String {
+        let place = self.drives.get(&drive).map(|it| format!("{}:{}", it.server, it.slot));
+        place.unwrap_or(drive.to_string())
+    }
+
     /// The drives that are out if this is. A path takes none out.
     pub fn drives_of(&self, limper: Limper) -> impl Iterator<Item = DriveId> + '_ {
         let (own, server) = match limper {

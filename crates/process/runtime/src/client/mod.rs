@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{
     AcceptLoss, Activity, Affected, Error, ErrorKind, Listing, MapRevision, NewLimits, NewVolume,
-    ScrubRound, Status, TrustSurvivors, VolumeInfo, VolumeSettings,
+    ScrubRound, SlowCommitInfo, Status, TrustSurvivors, VolumeInfo, VolumeSettings,
 };
 use holdfast_map::CacheMode;
 use holdfast_trust::{Keyring, Role, distrust_in};
@@ -301,6 +301,10 @@ impl Client {
         // A late try must not undo an undelete.
         let seen = if purge || self.seen.is_some() { self.seen } else { Some(self.revision()?) };
         self.call(&Call { seen, ..call }).map(|IgnoredAny| ())
+    }
+
+    pub fn slow_commits(&self, name: &str) -> Result<Vec<SlowCommitInfo>, Error> {
+        self.call(&Call::get(volume_path(name, "/slow")))
     }
 
     fn check_delete(&self, name: &str, with_snapshots: bool) -> Result<(), Error> {

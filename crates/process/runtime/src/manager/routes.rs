@@ -166,6 +166,10 @@ fn volumes(api: &mut Routes) {
     api.add("GET /v1/volumes/{volume}/deletable", "checkDelete", summary, check)
         .for_projects().query::<bool>("with_snapshots", WITH_SNAPSHOTS)
         .gives::<Done>();
+    let slow = |core, Path(name)| call(core, Call::ListSlowCommits { name });
+    let summary = "Its slowest commits of the last ten minutes, and where each waited";
+    api.add("GET /v1/volumes/{volume}/slow", "listSlowCommits", summary, slow)
+        .for_projects().gives::<Vec<api::SlowCommitInfo>>();
     let rename = |core, Path(name), Json(Rename { id, to })| call(core, Call::Rename { name, id, to });
     let summary = "Give it another name. No gateway may be serving it or its snapshots";
     api.add("POST /v1/volumes/{volume}/rename", "renameVolume", summary, rename)

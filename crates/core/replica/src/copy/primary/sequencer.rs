@@ -10,6 +10,7 @@ use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId
 use holdfast_map::{MIN_COUNTED, MapVersion};
 use holdfast_store::Peek;
 use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Room};
+use holdfast_wire::slow_commits::DriveWait;
 
 use super::backlog::Backlog;
 use super::manager_lease::ManagerLease;
@@ -316,6 +317,14 @@ impl Sequencer {
             progress.drain_backlog(cx, self.epoch);
         }
         Some(done.origin)
+    }
+
+    /// Of the operation that has just become durable.
+    pub fn drive_wait(&self) -> Option<DriveWait> {
+        let slowest = self.awaited().max_by_key(|it| it.ack.drive_micros)?;
+        let took = slowest.drive_time().min(self.latency);
+        (took >= DriveWait::NOTEWORTHY)
+            .then_some(DriveWait { micros: took.as_micros() as u32, drive: slowest.drive })
     }
 
     pub fn straggler(&self, now: Time) -> Option<Straggler> {

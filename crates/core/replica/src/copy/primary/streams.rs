@@ -179,6 +179,7 @@ impl Streams {
                 held: 0,
                 durable: 0,
                 refused: 0,
+                drive_wait: None,
                 saved: SavedReceipt::NONE,
                 rivals: 0,
             },
@@ -320,6 +321,7 @@ impl Streams {
                 assert!(number > stream.progress.durable, "a stream's writes are saved in order");
                 stream.progress.held = stream.progress.held.max(number);
                 stream.progress.durable = number;
+                stream.progress.drive_wait = stream.progress.drive_wait.max(sequencer.drive_wait());
                 stream.write_blocks -= blocks;
             }
         }
@@ -332,6 +334,7 @@ impl Streams {
             let rivals = cx.shared.rivals.of(cx.now(), volume);
             let saved = cx.shared.receipts.sign(cx.group(), sequencer.settled());
             stream.reply(cx, Reply::Progress(Progress { saved, rivals, ..stream.progress }));
+            stream.progress.drive_wait = None;
         }
     }
 

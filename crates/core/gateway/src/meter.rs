@@ -169,10 +169,8 @@ impl Meter {
         {
             it.has_run |= stamp.arrived >= it.last + PAUSED_WITHIN;
         }
-        let sent = match self.answered_write {
-            (answered, sent) if answered == now && stamp.kind != Kind::Flush => sent,
-            _ => stamp.arrived,
-        };
+        let (answered, sent) = self.answered_write;
+        let sent = (answered == now && stamp.kind != Kind::Flush).then_some(sent);
         let unread = Duration::from_micros(stamp.unread_micros.into());
         let wait = Wait { unread, arrived: stamp.arrived, sent, answered: now };
         let counts = &mut gauge.window;
@@ -211,8 +209,8 @@ impl Meter {
         self.volumes.entry(volume).and_modify(|it| it.holdups.limited = span);
     }
 
-    pub fn note_opened(&mut self, now: Time, volume: VolumeId) {
-        self.volumes.entry(volume).and_modify(|it| it.holdups.reopened = now);
+    pub fn note_failover(&mut self, volume: VolumeId, span: Range<Time>) {
+        self.volumes.entry(volume).and_modify(|it| it.holdups.note_failover(span));
     }
 
     pub fn note_drive_wait(&mut self, now: Time, volume: VolumeId, wait: DriveWait) {

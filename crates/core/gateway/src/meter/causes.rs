@@ -11,7 +11,7 @@ use holdfast_wire::slow_commits::{Causes, DriveWait, SlowCommit, Slowest};
 
 /// A request that is taken this soon after a limit has let go was waiting for that.
 const TAKEN_WITHIN: Duration = Duration::from_millis(5);
-const MOST_DRIVE_WAITS: usize = 8;
+const MOST_REMEMBERED: usize = 8;
 
 /// One request's wait.
 #[derive(Clone, Copy)]
@@ -19,8 +19,8 @@ pub struct Wait {
     /// Before it arrived, for a limit.
     pub unread: Duration,
     pub arrived: Time,
-    /// When its last piece left the gateway.
-    pub sent: Time,
+    /// When its last piece left the gateway for the last time. A flush has none.
+    pub sent: Option<Time>,
     pub answered: Time,
 }
 
@@ -28,8 +28,8 @@ pub struct Wait {
 pub struct Holdups {
     /// When a limit last kept the volume's requests unread.
     pub limited: Range<Time>,
-    /// When one of its streams last opened.
-    pub reopened: Time,
+    /// When some group was not serving it, in order. No two touch.
+    failovers: VecDeque<Range<Time>>,
     /// With when each ended. Each is shorter than the one before, which it would otherwise outweigh.
     drive_waits: VecDeque<(Time, DriveWait)>,
     of_window: Option<SlowCommit>,
@@ -49,9 +49,24 @@ impl Holdups {
         if was_held { now - self.limited.start.max(moved_at) } else { Duration::ZERO }
     }
 
+    /// The span ends now.
+    pub fn note_failover(&mut self, mut span: Range<Time>) {
+        while let Some(earlier) = self.failovers.pop_back_if(|it| it.end >= span.start) {
+            span.start = span.start.min(earlier.start);
+        }
+        if self.failovers.len() == MOST_REMEMBERED {
+            self.failovers.pop_front();
+        }
+        self.failovers.push_back(span);
+    }
+
+    fn failing_over(&self, from: Time, until: Time) -> Duration {
+        self.failovers.iter().map(|it| it.end.min(until) - it.start.max(from)).sum()
+    }
+
     pub fn note_drive_wait(&mut self, now: Time, wait: DriveWait) {
         while self.drive_waits.pop_back_if(|it| it.1.micros <= wait.micros).is_some() {}
-        if self.drive_waits.len() == MOST_DRIVE_WAITS {
+        if self.drive_waits.len() == MOST_REMEMBERED {
             self.drive_waits.pop_front();
         }
         self.drive_waits.push_back((now, wait));
@@ -68,22 +83,25 @@ impl Holdups {
         let [mut limit, mut failover, mut share, mut beyond, mut in_drives] = [Duration::ZERO; 5];
         let mut slowest = None;
         for wait in waits() {
-            // Only a stream that opened while it waited can have held it up.
-            let reopened = Some(self.reopened).filter(|&it| it <= wait.answered);
-            let resumed = reopened.unwrap_or_default().max(wait.arrived);
-            let sent = wait.sent.max(resumed);
+            let sent = wait.sent.unwrap_or_default().max(wait.arrived);
+            // A write needs only its own group once it has been sent, but a flush needs them all.
+            let (before, after) = match wait.sent {
+                Some(_) => (self.failing_over(wait.arrived, sent), Duration::ZERO),
+                None => (Duration::ZERO, self.failing_over(sent, wait.answered)),
+            };
+            let away = (wait.answered - sent) - after;
             let overlaps = self.drive_waits.iter().map(|&(ended, it)| {
                 let began = ended.earlier_by(Duration::from_micros(it.micros.into()));
                 // A write that is answered before it is durable has not waited for that.
                 let span =
                     if ended <= wait.answered { ended - began.max(sent) } else { Duration::ZERO };
-                (span, it.drive)
+                (span.min(away), it.drive)
             });
             let longest = overlaps.max().filter(|it| !it.0.is_zero());
             limit += wait.unread;
-            failover += resumed - wait.arrived;
-            share += sent - resumed;
-            beyond += wait.answered - sent;
+            failover += before + after;
+            share += (sent - wait.arrived) - before;
+            beyond += away;
             in_drives += longest.map_or(Duration::ZERO, |it| it.0);
             slowest = slowest.max(longest);
         }

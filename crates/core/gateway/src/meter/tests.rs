@@ -133,7 +133,12 @@ fn causes_of_a_commit(meanwhile: impl Fn(&mut Meter)) -> Causes {
 #[test]
 fn a_slow_commit_is_charged_to_what_held_it_up() {
     assert_eq!(causes_of_a_commit(|_| {}).network, 46_000);
-    assert_eq!(causes_of_a_commit(|it| it.note_opened(at(145), VOLUME)).failover, 35_000);
+    let causes = causes_of_a_commit(|meter| {
+        for (from, until) in [(50, 90), (112, 115), (130, 140), (120, 145)] {
+            meter.note_failover(VOLUME, at(from)..at(until));
+        }
+    });
+    assert_eq!((causes.failover, causes.network), (28_000, 18_000));
     let wait = |drive, micros| DriveWait { micros, drive: DriveId(drive) };
     let causes = causes_of_a_commit(|meter| {
         meter.note_drive_wait(at(120), VOLUME, wait(1, 90_000));

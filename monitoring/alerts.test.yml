@@ -247,6 +247,20 @@ tests:
                 The server s2 held up 180 writes in 1000 by 8 ms or more, far more than its peers.
                 It is now on-probation.
 
+  - name: flaps
+    interval: 1m
+    input_series:
+      - series: 'holdfast_flapping_drops{instance="m1",kind="server",name="s2",action="on-probation"}'
+        values: 0 4 4
+    alert_rule_test:
+      - {alertname: HoldfastFlapping, eval_time: 1m}
+      - alertname: HoldfastFlapping
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: server, name: s2, action: on-probation}
+            exp_annotations:
+              summary: The server s2 keeps dropping out. It is now on-probation.
+
   - name: schedules
     interval: 1m
     input_series:

@@ -125,6 +125,14 @@ groups:
           summary: >-
             The {{ $labels.kind }} {{ $labels.name }} held up {{ $value }} writes in 1000 by
             {{ $labels.late_by }} or more, far more than its peers. It is now {{ $labels.action }}.
+      - alert: HoldfastFlapping
+        expr: max by (kind, name, action) (holdfast_flapping_drops) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The {{ $labels.kind }} {{ $labels.name }} keeps dropping out.
+            It is now {{ $labels.action }}.
       - alert: HoldfastThreadStuck
         expr: holdfast_figures_age_seconds > 60
         labels: {severity: warning}

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 /// Lateness is counted at each of these, because what is unusual differs from fleet to fleet.
 pub const THRESHOLDS: [Duration; 6] = [ms(2), ms(4), ms(8), ms(16), ms(32), ms(64)];
 
+pub const DROPS_COUNT_FOR: Duration = Duration::from_secs(600);
+
 /// For each of [`THRESHOLDS`], the operations that reached it.
 pub type Histogram = [u32; THRESHOLDS.len()];
 
@@ -27,6 +29,9 @@ pub struct LatenessReport {
     pub drives: Vec<(DriveId, Lateness)>,
     /// The groups whose copy on probation has caught up, and is being sent every write.
     pub keeping_up: Vec<GroupId>,
+    /// Those of the shard's own drives that have just found that they were dropped while they ran. Each
+    /// with how often that has happened within [`DROPS_COUNT_FOR`].
+    pub dropped: Vec<(DriveId, u8)>,
 }
 
 /// How the copies on one drive have done.

@@ -17,6 +17,9 @@ pub struct LimpStatus {
     pub per_mille: u16,
     /// The same share for nearly the worst of its peers in other racks.
     pub peers_per_mille: u16,
+    /// If it flaps: how often it dropped out in ten minutes. The three figures above are then 0.
+    #[serde(default)]
+    pub drops: u8,
     /// How often it has limped again soon after a return. After four, it is rebuilt elsewhere.
     pub relapses: u32,
     pub action: LimpAction,

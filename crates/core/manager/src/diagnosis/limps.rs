@@ -17,18 +17,21 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         view.fleet.limps.convicted(map).filter(|it| !limps::is_covered(map, noted, it.limper));
     let left_in = left_in.map(|it| (it.limper, it.evidence, LimpAction::StillCounted));
     for (limper, evidence, action) in acted_on.chain(left_in) {
-        let Evidence { late_by, per_mille, peers_per_mille } = evidence;
+        let Evidence { late_by, per_mille, peers_per_mille, drops } = evidence;
         let (kind, name) = describe(map, limper);
         let late_by_ms = late_by.as_millis() as u64;
         let percent = |per_mille| f64::from(per_mille) / 10.0;
-        status.warn(
-            format!(
-                "The {kind} {name} is limping: it held up {}% of its writes by {late_by_ms} ms or \
-                 more, against {}% among its peers. {}",
+        let fault = match *drops {
+            0 => format!(
+                "limping: it held up {}% of its writes by {late_by_ms} ms or more, against {}% \
+                 among its peers",
                 percent(per_mille),
                 percent(peers_per_mille),
-                explain(view, config, limper, action)
             ),
+            drops => format!("flapping: it dropped out {drops} times in ten minutes"),
+        };
+        status.warn(
+            format!("The {kind} {name} is {fault}. {}", explain(view, config, limper, action)),
             match kind {
                 LimpKind::Drive => "Check the drive's health and the kernel's log, or replace it.",
                 LimpKind::Server => "Check the server's network link, processors and memory.",
@@ -41,6 +44,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
             late_by_ms,
             per_mille,
             peers_per_mille,
+            drops: *drops,
             relapses: noted.get(&limper).map_or(0, |limp| limp.relapses),
             action,
         });

@@ -4,6 +4,7 @@
 //! is in the map's notices, so a manager that restarts only begins each probation afresh.
 
 mod evidence;
+mod flaps;
 mod series;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use holdfast_wire::lateness::LatenessReport;
 
 pub use self::evidence::Finding;
 use self::evidence::{Host, Pool};
+use self::flaps::Flaps;
 use crate::fleet::View;
 use crate::mirror::{Limper, Mirror};
 
@@ -34,6 +36,7 @@ const MEMORY: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub struct Limps {
     pool: Pool,
+    flaps: Flaps,
     round_ends: Time,
     /// Of the last round, the gravest first.
     findings: Vec<Finding>,
@@ -63,6 +66,8 @@ impl Limps {
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
             self.pool.add(primary, follower, drive, lateness);
         }
+        let own = report.dropped.iter().filter(|it| map.server_of(it.0) == Some(from));
+        own.for_each(|&(drive, drops)| self.flaps.hear(now, drive, drops));
         let known = report.keeping_up.iter().filter(|id| map.groups.contains_key(id));
         self.keeping_up.extend(known.map(|&id| (id, now)));
     }
@@ -76,6 +81,7 @@ impl Limps {
         let View { now, map, .. } = view;
         self.round_ends = now + ROUND;
         self.findings = self.pool.end_round();
+        self.findings.extend(self.flaps.end_round(now, map));
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
         self.probations.retain(|_, probation| now - probation.last_seen < MEMORY);
         for (&limper, notice) in &map.notices.limps {

@@ -159,6 +159,7 @@ impl Series {
             late_by: THRESHOLDS[level],
             per_mille: per_mille(total.share(level)),
             peers_per_mille: per_mille(norm.late_shares[level]),
+            ..Evidence::default()
         };
         (rounds >= DOUBTFUL_ROUNDS).then_some((evidence, rounds >= LASTING_ROUNDS))
     }

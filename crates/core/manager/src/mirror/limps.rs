@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use holdfast_block::DriveId;
+use holdfast_format::Since;
 use holdfast_map::{GroupRecord, RackId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -32,17 +33,22 @@ pub struct Limp {
 }
 
 /// The share of its writes that it made durable at least `late_by` after all the other copies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     pub late_by: Duration,
     pub per_mille: u16,
     pub peers_per_mille: u16,
+    /// If it flaps instead: how often it has lately been dropped.
+    pub drops: Since<2, u8>,
 }
 
 impl Evidence {
+    /// A drop is as grave as one write in 250 that is 64 ms late.
+    const GRAVITY_OF_A_DROP: Duration = Duration::from_millis(256);
+
     /// Rises with how often writes are late, and by how much.
     pub fn gravity(self) -> Duration {
-        self.late_by * self.per_mille.into()
+        self.late_by * self.per_mille.into() + Self::GRAVITY_OF_A_DROP * (*self.drops).into()
     }
 }
 

@@ -29,6 +29,7 @@ fn report(world: &World, from: usize, timing: Timing) -> ToManager {
         rack: RackId::named(&world.servers[from].rack),
         drives: drives.collect(),
         keeping_up: keeping_up.collect(),
+        dropped: Vec::new(),
     })
 }
 
@@ -501,4 +502,43 @@ fn a_limping_drive_is_offered_as_the_witness_of_last_resort() {
     (0..5).for_each(|_| world.tick());
     let offered = world.groups().into_iter().find(|it| it.id == group).unwrap();
     assert!(offered.standbys.contains(&limper), "writes reach only two drives: {offered:?}");
+}
+
+/// The server numbered `from` says that these bays of the one numbered `of` have been dropped so often.
+fn report_drops(world: &mut World, (from, of): (usize, usize), bays: &[usize], drops: u8) {
+    let dropped = bays.iter().map(|&bay| (world.servers[of].bays[bay].drive, drops)).collect();
+    let (rack, from) = (RackId::named(&world.servers[from].rack), world.servers[from].id);
+    let report = LatenessReport { rack, drives: Vec::new(), keeping_up: Vec::new(), dropped };
+    (0..3)
+        .for_each(|it| world.tell(it, Endpoint::Shard(from), ToManager::Lateness(report.clone())));
+}
+
+#[test]
+fn whatever_flaps_is_named_and_kept_out_until_it_is_steady() {
+    let culprits = [(LimpKind::Server, "server0"), (LimpKind::Drive, "server0:slot1")];
+    for (bays, (kind, name)) in [&[0, 1][..], &[1]].into_iter().zip(culprits) {
+        let mut world = World::healthy(3, 6, 2);
+        report_drops(&mut world, (0, 0), bays, 3);
+        report_drops(&mut world, (1, 0), bays, 9);
+        run(&mut world, 3, &all_well);
+        assert_eq!(blamed(&mut world), []);
+        report_drops(&mut world, (0, 0), bays, 4);
+        world.script.slow_catch_up = true;
+        run(&mut world, 40, &all_well);
+        assert_eq!(blamed(&mut world), [(kind, name.into())]);
+        assert_says(&world.status(0), "flapping: it dropped out 4 times in ten minutes. No write");
+        world.script.slow_catch_up = false;
+        run(&mut world, 25, &all_well);
+        assert_eq!(blamed(&mut world), []);
+    }
+}
+
+#[test]
+fn nobody_flaps_where_most_servers_are_dropped_now_and_then() {
+    let mut world = World::healthy(3, 6, 2);
+    for (server, drops) in [7, 2, 1, 1].into_iter().enumerate() {
+        report_drops(&mut world, (server, server), &[0, 1], drops);
+    }
+    run(&mut world, 5, &all_well);
+    assert_eq!(blamed(&mut world), []);
 }

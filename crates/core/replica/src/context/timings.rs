@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::RackId;
-use holdfast_wire::lateness::{Histogram, Lateness, LatenessReport, THRESHOLDS};
+use holdfast_wire::lateness::{DROPS_COUNT_FOR, Histogram, Lateness, LatenessReport, THRESHOLDS};
 use rustc_hash::FxHashMap;
 
 /// Lateness of this much is remembered for this long.
@@ -17,6 +17,8 @@ const GRAVE: Duration = Duration::from_millis(32);
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// One hiccup, or the moments before an outage is noticed, are over sooner than this.
 const LASTING: Duration = Duration::from_secs(1);
+/// One fault drops a drive from all its groups, and it has heard of them all within this time.
+const ONE_FAULT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Timings {
@@ -25,6 +27,9 @@ pub struct Timings {
     keeping_up: BTreeSet<GroupId>,
     /// When each drive last held a group up for long enough to be dropped.
     overdue: FxHashMap<DriveId, Time>,
+    /// Of the shard's own drives, one for each fault.
+    drops: Vec<(DriveId, Time)>,
+    dropped: Vec<(DriveId, u8)>,
 }
 
 /// A time in which one drive was very late, again and again.
@@ -99,6 +104,16 @@ impl Timings {
         self.overdue.get(&drive).is_some_and(|&at| now - at < span)
     }
 
+    /// A group has gone on without one of the shard's own drives.
+    pub fn note_dropped(&mut self, now: Time, drive: DriveId) {
+        self.drops.retain(|it| now - it.1 < DROPS_COUNT_FOR);
+        if !self.drops.iter().any(|it| it.0 == drive && now - it.1 < ONE_FAULT) {
+            self.drops.push((drive, now));
+            let count = self.drops.iter().filter(|it| it.0 == drive).count();
+            self.dropped.push((drive, count.try_into().unwrap_or(u8::MAX)));
+        }
+    }
+
     pub fn note_keeping_up(&mut self, group: GroupId) {
         self.keeping_up.insert(group);
     }
@@ -107,11 +122,9 @@ impl Timings {
     pub fn take_report(&mut self, rack: RackId) -> Option<LatenessReport> {
         let drives: Vec<_> = self.drives.drain().collect();
         let keeping_up: Vec<_> = take(&mut self.keeping_up).into_iter().collect();
-        (!drives.is_empty() || !keeping_up.is_empty()).then_some(LatenessReport {
-            rack,
-            drives,
-            keeping_up,
-        })
+        let dropped = take(&mut self.dropped);
+        let is_empty = drives.is_empty() && keeping_up.is_empty() && dropped.is_empty();
+        (!is_empty).then_some(LatenessReport { rack, drives, keeping_up, dropped })
     }
 }
 

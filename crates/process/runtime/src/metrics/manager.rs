@@ -157,7 +157,10 @@ fn describe_limps(status: &Status, page: &mut Page) {
     let sound = servers.into_iter().filter(|&name| status.limps.iter().all(|it| it.name != *name));
     let sound = sound.map(|name| (vec![("kind", "server".into()), ("name", name.clone())], 0));
     let help = "The writes in a thousand that it held up, if it has been found to limp";
-    page.gauges("limp_per_mille", help, status.limps.iter().map(row).chain(sound));
+    page.gauges("limp_per_mille", help, status.limps.iter().map(row).chain(sound.clone()));
+    let drops = status.limps.iter().map(|limp| (row(limp).0, limp.drops.into()));
+    let help = "How often it dropped out in ten minutes, if it has been found to flap";
+    page.gauges("flapping_drops", help, drops.chain(sound));
 }
 
 fn describe_control_plane(status: &Status, page: &mut Page) {

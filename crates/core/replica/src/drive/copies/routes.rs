@@ -148,6 +148,7 @@ impl Copies {
         let is_newer = old.as_ref().is_none_or(|(old, _)| old.freshness() < route.freshness());
         assert!(is_newer, "a copy's route only moves forward");
         if old.as_ref().is_some_and(|(old, _)| is_dropped(me, &old.record, &route.record)) {
+            shared.timings.note_dropped(shared.now, me);
             self.local.resting_until =
                 self.stability.handle_drop(shared.now, group, &shared.timing);
         }

@@ -52,3 +52,11 @@ pub struct Stage {
     /// How much later than all the other copies this one was, where this stage was mostly to blame.
     pub late: Histogram,
 }
+
+/// What the kernel has counted at one end of a connection, since the last of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    pub towards_lane: bool,
+    pub packets: u32,
+    pub lost: u32,
+}

@@ -20,6 +20,7 @@ mod host;
 mod lane;
 mod lateness;
 mod link;
+mod lossy_paths;
 mod meetings;
 mod meter;
 mod outbox;

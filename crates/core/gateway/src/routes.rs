@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Timing;
 use crate::link::Link;
+use crate::lossy_paths::LossyPaths;
 use crate::outbox::Outbox;
 use crate::silences::Silences;
 use crate::timers::{RouteUser, Timers};
@@ -27,6 +28,7 @@ pub struct Routes {
     links: FxHashMap<ShardId, Link>,
     lost: BTreeSet<GroupId>,
     silences: Silences,
+    pub lossy_paths: LossyPaths,
 }
 
 #[derive(Default)]
@@ -165,21 +167,29 @@ impl Routes {
         }
     }
 
-    /// Call it about once a second. Where a group's usual primary is silent only to this lane, it pings
-    /// that, and asks the stand-in to stay. Returns those servers.
+    /// Call it about once a second. Where a group's usual primary is silent only to this lane, or lies
+    /// behind a lossy path, it pings that, and asks the stand-in to stay. Returns those servers.
     pub fn try_unreached(&mut self, now: Time, outbox: &mut Outbox) -> Vec<ServerId> {
         let mut unreached = BTreeMap::new();
         for (&id, group) in &self.groups {
             let (Some(route), Some((volume, claim))) = (&group.route, group.asker) else {
                 continue;
             };
+            let stream = StreamId { group: id, volume, claim, number: 0 };
+            let lossy_since = |site: &Site| self.lossy_paths.convicted_at(site.shard.server);
+            let mut others = route.record.counted().filter_map(|drive| route.site(drive));
+            if let Some(since) = group.primary().as_ref().and_then(lossy_since)
+                && let Some(relief) = others.find(|it| lossy_since(it).is_none())
+            {
+                let (known_config, unheard_for) = (route.record.config, now - since);
+                outbox.ask(relief, stream, Request::Locate { known_config, unheard_for });
+            }
             let first = route.record.members[0].drive;
             if first != route.record.primary
                 && route.record.counts(first)
                 && let Some((usual, stand_in)) = route.site(first).zip(group.primary())
-                && let Some(began) = self.silences.began(usual.shard.server)
+                && let Some(began) = self.silences.began(usual.shard.server).or(lossy_since(usual))
             {
-                let stream = StreamId { group: id, volume, claim, number: 0 };
                 outbox.ask(
                     &stand_in,
                     stream,

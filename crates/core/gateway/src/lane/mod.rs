@@ -277,6 +277,9 @@ impl Node for Lane {
             (Endpoint::Shard(shard), Message::LivenessProof { sent, age }) => {
                 self.handle_pong(shard, Time(sent), Some(age))
             }
+            (Endpoint::Shard(shard), Message::Losses(losses)) => {
+                self.cx.routes.lossy_paths.hear(now, shard.server, losses);
+            }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
             (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
             _ => {}

@@ -238,3 +238,24 @@ fn an_open_that_is_refused_at_the_end_of_a_failover_is_repeated_at_once() {
     rig.pass(2);
     assert_eq!(rig.answer(tag), DONE);
 }
+
+#[test]
+fn a_primary_behind_a_lossy_path_is_relieved_and_named_until_the_losses_end() {
+    let mut rig = Rig::new();
+    let usual = rig.groups[0].shard();
+    let other = holdfast_map::ShardId { server: holdfast_map::ServerId(999), ..usual };
+    let lose = |rig: &mut Rig, lost| {
+        for (shard, lost) in [[(usual, lost), (other, 0)]; 5].concat() {
+            let losses = Losses { towards_lane: false, packets: 100, lost };
+            rig.lane.handle_message(rig.now, Endpoint::Shard(shard), Message::Losses(losses));
+        }
+        rig.complaint = Duration::ZERO;
+        rig.pass(3000);
+        (rig.complaint > Duration::from_secs(1), rig.lane.report().unreached)
+    };
+    assert_eq!(lose(&mut rig, 20), (true, vec![]));
+    rig.groups[0].fail_over();
+    rig.pass(1000);
+    assert_eq!(lose(&mut rig, 20), (true, vec![usual.server]));
+    assert_eq!(lose(&mut rig, 0), (false, vec![]));
+}

@@ -22,7 +22,8 @@ pub fn examine(view: View, status: &mut Status) {
         let Some(gateway) = view.map.gateways.get(&gateway) else { continue };
         status.warn(
             format!(
-                "Gateway {} cannot reach {}, so other drives lead its groups.",
+                "Gateway {} cannot reach {}, or loses many packets on the way, so other drives \
+                 lead its groups.",
                 gateway.info.name,
                 Vec::from_iter(servers).join(", ")
             ),

@@ -128,7 +128,7 @@ impl Scrub {
             self.place.objects.pop_front();
         }
         if read > 0 {
-            copies.local.pace.charge_scrub(shared.now, began, read);
+            copies.local.pace.charge(began, Work::Scrub, read);
         }
         let pause =
             if self.is_hurried() { Duration::ZERO } else { leisurely_pause(shared, copies) };

@@ -35,6 +35,7 @@ pub(super) struct Recovery {
     tail: Option<Tail>,
     /// It is in the transport's list for the next sweep.
     is_listed: bool,
+    pub losses: super::losses::Tally,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +90,7 @@ impl Transport {
         }
         for token in mem::take(&mut self.to_sweep) {
             self.recover(now, token);
+            self.report_losses(now, token);
             self.list_for_sweep(token);
         }
         self.sweep_at = self.sweep_at.map(|at| at.max(now + SWEEP_EVERY));

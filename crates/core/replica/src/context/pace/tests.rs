@@ -41,7 +41,7 @@ fn scattered_blocks_move_four_times_as_fast_as_peak_writes_on_fast_drives_and_sl
 fn beside_guests_a_fast_drive_has_one_piece_under_way_and_mostly_rests() {
     let (done, most) = run(Work::Merge, SMALL_PIECE.into(), true, 100, 100);
     assert!(most == 1 && (500..1100).contains(&done), "{done} {most}");
-    let (alone, _) = run(Work::Merge, MAX_WRITE_BLOCKS.into(), false, 100, 100);
+    let (alone, _) = run(Work::Fetch, MAX_WRITE_BLOCKS.into(), false, 100, 100);
     assert!(alone > 9900, "{alone}");
 }
 
@@ -56,6 +56,7 @@ fn a_dropped_turn_wakes_whoever_waits() {
     let (mut pace, now) = (Pace::default(), Time(1));
     pace.note_guest(now);
     let turn = pace.take(now, Work::Merge, SMALL_PIECE.into());
+    let now = now + Duration::from_millis(10);
     assert!(!pace.is_open(now, Work::Merge, GROUP) && pace.is_open(now, Work::Fetch, GROUP));
     assert_eq!(pace.poll_woken(now), None);
     drop(turn);
@@ -70,4 +71,23 @@ fn a_congested_path_carries_one_small_fetch_in_every_other_round_trip() {
     assert_eq!(blocks(Time(0) + round_trip, Some(round_trip)), None);
     assert_eq!(blocks(Time(0) + round_trip, None), Some(MAX_WRITE_BLOCKS), "another source");
     assert_eq!(blocks(Time(0) + round_trip * 2, Some(round_trip)), Some(SMALL_PIECE));
+}
+
+#[test]
+fn small_objects_go_in_batches_and_groups_take_turns() {
+    let (mut pace, mut now, mut batches) = (Pace::default(), Time(0), Vec::new());
+    let mut woken = Vec::from([0, 1, 2].map(GroupId));
+    for _ in 0..6 {
+        for group in woken {
+            let mut objects = 0;
+            while pace.is_open(now, Work::Merge, group) {
+                pace.take(now, Work::Merge, 1);
+                objects += 1;
+            }
+            batches.extend((objects > 0).then_some((group.0, objects)));
+        }
+        now = pace.wake_at(now).unwrap();
+        woken = Vec::from_iter(std::iter::from_fn(|| pace.poll_woken(now)));
+    }
+    assert_eq!(batches, [0, 1, 2, 0, 1, 2].map(|group| (group, BATCH_OBJECTS)));
 }

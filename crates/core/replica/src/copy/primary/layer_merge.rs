@@ -5,23 +5,32 @@
 //! are durable in the layer beneath on every counted copy. A block that some drive has failed to read
 //! may be intact, so it does not move as a marker while anybody can still read it.
 
+mod pass;
+mod read_ahead;
+
 use std::collections::VecDeque;
 
 use holdfast_block::{
-    Block, BlockSet, Content, Extent, LayerId, Layers, OBJECT_BLOCKS, ObjectKey, Version, VolumeId,
+    Block, BlockSet, Content, Extent, Layers, OBJECT_BLOCKS, ObjectKey, Version, VolumeId,
 };
 use holdfast_wire::control::{Cover, LayerMerge, LayerTask};
 use holdfast_wire::peer::Operation;
 use holdfast_wire::stream::{MAX_WRITE_BLOCKS, Read};
 
+use self::pass::Pass;
+use self::read_ahead::ReadAhead;
 use super::fences::Fences;
 use super::sequencer::{Origin, Sequencer};
-use crate::context::{Context, Found, Purpose, Rare, Slot, Tier, Work, before_volume, lost_among};
+use crate::context::{
+    Context, Found, Purpose, Rare, SMALL_PIECE, Slot, Tier, Work, before_volume, lost_among,
+};
 use crate::copy::member::Damage;
 
 /// What a merge leaves of its tier. If its epoch ends before it has pruned the object, the next needs a
 /// little room to move that again.
 const FOR_A_REPEAT: u64 = 4;
+/// A page of a listing is charged like a move of so many blocks.
+const BLOCKS_FOR_A_PAGE: u32 = 5;
 
 pub struct LayerMerger {
     pub layer_task: LayerTask,
@@ -29,6 +38,7 @@ pub struct LayerMerger {
     pass: Pass,
     step: Step,
     slot: Option<Slot>,
+    ahead: ReadAhead,
     /// Objects whose blocks have all been numbered, each with its last operation. The next is moved meanwhile.
     moved: VecDeque<(u64, ObjectKey)>,
     /// The drive's turns for the operations that are not yet durable.
@@ -39,17 +49,6 @@ pub struct LayerMerger {
     hidden: BlockSet,
     /// The object at which it waits, although it has looked for a rewrite.
     stuck_at: Option<ObjectKey>,
-}
-
-/// One walk over the volume's objects.
-#[derive(Default)]
-struct Pass {
-    /// The layer being moved down. The first pass of a merge only finds the lowest.
-    layer: Option<LayerId>,
-    next_layer: Option<LayerId>,
-    listed_through: Option<ObjectKey>,
-    is_listed: bool,
-    objects: VecDeque<ObjectKey>,
 }
 
 enum Step {
@@ -110,6 +109,7 @@ impl LayerMerger {
             pass,
             step,
             slot: None,
+            ahead: ReadAhead::default(),
             moved: VecDeque::new(),
             turns: VecDeque::new(),
             replacing: None,
@@ -162,7 +162,7 @@ impl LayerMerger {
                 Step::Draining { until_durable } if *until_durable <= sequencer.durable => {
                     Step::Ending
                 }
-                Step::Next => match self.next(cx, sequencer) {
+                Step::Next => match self.next(cx, sequencer, is_short) {
                     Some(step) => step,
                     None => return false,
                 },
@@ -199,11 +199,12 @@ impl LayerMerger {
                     self.moved.push_back((sequencer.last, object));
                     Step::Next
                 }
+                Step::Copying(_) if self.ahead.is_reading() => return false,
                 Step::Copying(_) if !is_short && !cx.has_turn(Work::Merge) => return false,
                 Step::Copying(blocks) => {
                     let layer = self.merge.layers().lowest().expect("it has the layer being moved");
                     let object = ObjectKey { layer, ..self.pass.objects[0] };
-                    let piece = usize::from(cx.local.pace.piece(cx.now()));
+                    let piece = usize::from(SMALL_PIECE);
                     let mut data = (0..).zip(&*blocks).filter(|(_, it)| is_data(it));
                     let end = data.nth(piece).filter(|_| !is_short).map_or(blocks.len(), |it| it.0);
                     let mut later = blocks.split_off(end);
@@ -266,7 +267,8 @@ impl LayerMerger {
     }
 
     fn leave_object(&mut self) -> ObjectKey {
-        (self.slot, self.hidden) = (None, BlockSet::EMPTY);
+        self.slot.take_if(|_| self.ahead.is_empty());
+        self.hidden = BlockSet::EMPTY;
         self.pass.objects.pop_front().expect("it is being worked on")
     }
 
@@ -277,18 +279,29 @@ impl LayerMerger {
     }
 
     /// `None` while it must wait.
-    fn next(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Step> {
-        if !self.pass.objects.is_empty() {
+    fn next(&mut self, cx: &mut Context, sequencer: &Sequencer, is_short: bool) -> Option<Step> {
+        let mut has_turn = || (is_short || cx.has_turn(Work::Merge)).then_some(());
+        if let Some(&object) = self.pass.objects.front() {
             if !matches!(self.merge, LayerMerge::Merge(_)) {
                 return Some(Step::Pruning { after: 0 });
             }
+            if let Some(blocks) = self.ahead.take(object) {
+                return Some(self.begin_copying(cx, blocks));
+            }
+            self.slot = None;
+            has_turn()?;
             self.slot = Some(cx.local.pace.try_merge()?);
+            self.ahead.start(cx, self.pass.objects.iter().copied().skip(1));
             return Some(self.read(cx, false));
         }
         if !self.pass.is_listed {
+            has_turn()?;
+            if !is_short {
+                cx.local.pace.charge(cx.shared.now, Work::Merge, BLOCKS_FOR_A_PAGE);
+            }
             let (id, group) = (cx.shared.nonce(), cx.group());
             let after = self.pass.listed_through.or(before_volume(self.layer_task.volume));
-            cx.local.list(group, after, Version::ZERO, Purpose::LayerMerger { id });
+            cx.local.list_few(group, after, Purpose::LayerMerger { id });
             return Some(Step::Listing { id });
         }
         // An object that outlived its pass could be moved again, over a higher layer's blocks.
@@ -314,6 +327,14 @@ impl LayerMerger {
         Step::Reading { id, was_repaired }
     }
 
+    fn begin_copying(&mut self, cx: &Context, mut blocks: Vec<Block>) -> Step {
+        self.replacing = None;
+        self.ahead.note_object(&blocks);
+        leave_out_accepted_loss(cx, self.layer_task.volume, &mut blocks);
+        let present = (0..).zip(blocks).filter(|(_, block)| *block != Block::ABSENT);
+        Step::Copying(present.map(|(index, block)| (index, block.content)).collect())
+    }
+
     pub fn handle_cover(&mut self, Cover { layer_task, readers }: &Cover) {
         if let Step::AwaitingReads(unreadable) = self.step
             && *layer_task == self.layer_task
@@ -330,11 +351,12 @@ impl LayerMerger {
                 | Step::Reading { id, .. }
                 | Step::LookingAbove { id: Some(id), .. }
                 | Step::LookingBeneath { id, .. } if id == answer
-        )
+        ) || self.ahead.awaits(answer)
     }
 
-    pub fn handle_found(&mut self, cx: &Context, found: Found, damage: &mut Damage) {
+    pub fn handle_found(&mut self, cx: &Context, id: u64, found: Found, damage: &mut Damage) {
         match (&mut self.step, found) {
+            (_, found) if self.ahead.awaits(id) => self.ahead.handle_found(id, found),
             (Step::Listing { .. }, Found::Objects { objects, more }) => {
                 self.pass.take_page(&self.merge, self.layer_task.volume, &objects, more);
                 self.step = Step::Next;
@@ -359,7 +381,6 @@ impl LayerMerger {
                 &mut Step::Reading { was_repaired, .. },
                 Found::Blocks { mut blocks, unreadable, .. },
             ) => {
-                self.replacing = None;
                 leave_out_accepted_loss(cx, self.layer_task.volume, &mut blocks);
                 let lost = lost_among(BlockSet::ALL, &blocks);
                 let object = self.pass.objects[0];
@@ -382,39 +403,13 @@ impl LayerMerger {
                 }
                 // A drive that is away may have the block. Its return ends the epoch, and this wait.
                 let is_final = lost.is_empty() || !cx.route.record.may_have_old_copies();
-                let present = (0..).zip(blocks).filter(|(_, block)| *block != Block::ABSENT);
                 self.step = match is_final {
-                    true => Step::Copying(
-                        present.map(|(index, block)| (index, block.content)).collect(),
-                    ),
+                    true => self.begin_copying(cx, blocks),
                     false => Step::Pausing { until_durable: u64::MAX },
                 };
                 self.slot.take_if(|_| !is_final);
             }
             _ => {}
-        }
-    }
-}
-
-impl Pass {
-    fn take_page(
-        &mut self,
-        merge: &LayerMerge,
-        volume: VolumeId,
-        objects: &[ObjectKey],
-        more: bool,
-    ) {
-        self.listed_through = objects.last().copied();
-        self.is_listed = !more || objects.last().is_none_or(|last| last.volume != volume);
-        let is_concerned =
-            |it: &&ObjectKey| it.volume == volume && merge.layers().contains(it.layer);
-        for &object in objects.iter().filter(is_concerned) {
-            if !matches!(merge, LayerMerge::Merge(_)) || Some(object.layer) == self.layer {
-                self.objects.push_back(object);
-            } else if Some(object.layer) > self.layer.or(merge.layers().lowest()) {
-                self.next_layer =
-                    Some(self.next_layer.map_or(object.layer, |it| it.min(object.layer)));
-            }
         }
     }
 }

@@ -469,8 +469,9 @@ fn an_object_that_was_moved_and_not_pruned_needs_no_room_for_a_second_copy() {
                 });
             }
             rig.save();
-            for (_, found) in rig.it.found() {
-                merger.handle_found(&rig.it.cx(), found, &mut damage);
+            for (purpose, found) in rig.it.found() {
+                let crate::context::Purpose::LayerMerger { id } = purpose else { continue };
+                merger.handle_found(&rig.it.cx(), id, found, &mut damage);
             }
             merger.advance(&mut rig.it.cx(), &mut rig.sequencer, &mut fences, &damage)
         });
@@ -507,8 +508,9 @@ fn a_merge_moves_many_objects_in_a_barrier_and_prunes_each_only_after_it() {
         }
         rig.save();
         let is_finished = (0..200).any(|_| {
-            for (_, found) in rig.it.found() {
-                merger.handle_found(&rig.it.cx(), found, &mut damage);
+            for (purpose, found) in rig.it.found() {
+                let crate::context::Purpose::LayerMerger { id } = purpose else { continue };
+                merger.handle_found(&rig.it.cx(), id, found, &mut damage);
             }
             merger.advance(&mut rig.it.cx(), &mut rig.sequencer, &mut fences, &damage)
         });

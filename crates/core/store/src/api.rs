@@ -48,6 +48,10 @@ pub enum Change {
         object: ObjectKey,
         blocks: Vec<(u16, Block)>,
     },
+    /// As a `Restore` of all its blocks as absent.
+    Erase {
+        object: ObjectKey,
+    },
     /// Removes the group's objects of the volume, in every layer.
     Delete {
         volume: VolumeId,

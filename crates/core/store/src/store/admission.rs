@@ -75,7 +75,7 @@ fn is_valid(key: &ChecksumKey, change: &Change) -> bool {
         Change::Metadata { value, .. } => {
             value.as_ref().is_none_or(|v| v.len() <= MAX_METADATA_BYTES)
         }
-        Change::Delete { .. } | Change::DropGroup => true,
+        Change::Erase { .. } | Change::Delete { .. } | Change::DropGroup => true,
     }
 }
 
@@ -160,6 +160,7 @@ fn place(state: &mut State, change: Change) -> Action {
             Action::Restore { object, blocks: blocks.collect() }
         }
         Change::Zero { extent, version } => Action::Zero { extent, version },
+        Change::Erase { object } => Action::Erase { object },
         Change::Delete { volume } => Action::Delete { volume },
         Change::Metadata { name, value } => Action::Metadata { name, value },
         Change::DropGroup => Action::DropGroup,

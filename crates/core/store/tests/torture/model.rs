@@ -135,6 +135,7 @@ impl State {
             Change::Restore { object, blocks } => {
                 self.set((group, *object), blocks.iter().map(|(n, block)| (*n, Cell::of(block))));
             }
+            Change::Erase { object } => drop(self.objects.remove(&(group, *object))),
             Change::Delete { volume } => {
                 self.objects.retain(|(owner, key), _| (*owner, key.volume) != (group, *volume));
             }

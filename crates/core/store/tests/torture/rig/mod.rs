@@ -291,7 +291,7 @@ impl Rig {
             Change::Metadata { name, value } => {
                 value.is_some() && !state.metadata.contains_key(&(entry.group, *name))
             }
-            Change::Delete { .. } | Change::DropGroup => false,
+            Change::Erase { .. } | Change::Delete { .. } | Change::DropGroup => false,
         }
     }
 

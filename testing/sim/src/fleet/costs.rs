@@ -89,6 +89,7 @@ impl Costs {
             | Message::Challenge { .. }
             | Message::Testify { .. }
             | Message::Testimony { .. }
+            | Message::Losses(_)
             | Message::LivenessProof { .. } => &mut self.heartbeats,
             Message::Hail { .. } | Message::Hailed { .. } => &mut self.checks,
             Message::ToPrimary(it) => match it.request {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use holdfast_gateway::Request;
 use holdfast_map::{Endpoint, SavedReceipt};
+use holdfast_wire::lateness::Losses;
 use holdfast_wire::stream::{self, Progress, Reply, ToLane};
 use holdfast_wire::{Message, Node};
 

@@ -126,7 +126,7 @@ impl Mirror {
         group.members.iter().any(|it| is_slow(primary, it.drive) || is_slow(it.drive, primary))
     }
 
-    fn server_of(&self, drive: DriveId) -> Option<ServerId> {
+    pub fn server_of(&self, drive: DriveId) -> Option<ServerId> {
         self.drives.get(&drive).map(|record| record.shard.server)
     }
 }

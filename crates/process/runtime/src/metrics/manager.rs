@@ -154,7 +154,8 @@ fn describe_limps(status: &Status, page: &mut Page) {
         (labels, limp.per_mille.into())
     };
     let servers: BTreeSet<_> = status.drives.iter().map(|drive| &drive.server).collect();
-    let sound = servers.into_iter().filter(|&name| status.limps.iter().all(|it| it.name != *name));
+    let sound =
+        servers.iter().copied().filter(|&name| status.limps.iter().all(|it| it.name != *name));
     let sound = sound.map(|name| (vec![("kind", "server".into()), ("name", name.clone())], 0));
     let help = "The writes in a thousand that it held up, if it has been found to limp";
     page.gauges("limp_per_mille", help, status.limps.iter().map(row).chain(sound.clone()));

@@ -6,6 +6,7 @@
 //! - [`Cluster`] runs a cluster and breaks it; [`Load`] keeps guests on it. The tests use both.
 //! - [`campaign`] draws faults from a seed, and [`stall`] times the guests' wait after one fault.
 //! - [`disaster`] cuts the power at three dangerous moments.
+//! - [`upgrade`] goes from one release to the next, back, and forward again.
 //! - [`guests`] cuts it under PostgreSQL in a real virtual machine, and migrates that machine.
 //! - [`fleet`] measures the managers and etcd with hundreds of servers, and [`large_map`] with
 //!   millions of snapshots, which it writes into etcd itself.
@@ -21,6 +22,7 @@ mod operator;
 pub mod rolling;
 pub mod shell;
 pub mod stall;
+pub mod upgrade;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};

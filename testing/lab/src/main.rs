@@ -13,6 +13,7 @@ mod large_map;
 mod migrations;
 mod simulate;
 mod simulate_fleet;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -39,6 +40,8 @@ enum Experiment {
     Migrations(migrations::Migrations),
     /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
     Stall(campaign::Stall),
+    /// Upgrade a throwaway cluster, roll it back, upgrade it again and finish, under verified load.
+    Upgrade(upgrade::Upgrade),
     /// Run 300 servers and 40,000 volumes on this machine, and time the managers and etcd.
     Fleet(fleet::Fleet),
     /// Give a small cluster 40,000 volumes of 100 snapshots, cut its power, and time the managers.
@@ -57,6 +60,7 @@ impl Experiment {
             Self::Guests(experiment) => experiment.run(),
             Self::Migrations(experiment) => experiment.run(),
             Self::Stall(experiment) => experiment.run(),
+            Self::Upgrade(experiment) => experiment.run(),
             Self::Fleet(experiment) => experiment.run(),
             Self::LargeMap(experiment) => experiment.run(),
             Self::Simulate(experiment) => experiment.run(),

@@ -28,6 +28,7 @@ const MAXIMUM_PROBES: usize = 256;
 
 pub(crate) enum Order {
     Report,
+    ForgetWaits,
     Do(Activity),
     ReadBack,
     /// Forget everything in flight, as a host does when it loses power.
@@ -141,6 +142,7 @@ impl Driver {
 
     fn obey(&mut self, order: Order) {
         match order {
+            Order::ForgetWaits => self.progress.longest_wait = Duration::ZERO,
             Order::Report => {}
             Order::Do(activity) => self.activity = activity,
             Order::ReadBack => self.read_back(),

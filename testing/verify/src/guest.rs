@@ -122,6 +122,11 @@ impl Guest {
         self.order(Order::Report)
     }
 
+    /// [`Progress::longest_wait`] begins again from zero.
+    pub fn forget_waits(&mut self) -> Result<(), Error> {
+        self.order(Order::ForgetWaits).map(drop)
+    }
+
     pub fn set_activity(&mut self, activity: Activity) -> Result<(), Error> {
         self.order(Order::Do(activity)).map(drop)
     }

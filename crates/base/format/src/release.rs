@@ -50,6 +50,13 @@ impl Drop for Outer {
     }
 }
 
+/// The first that is ever spoken. Everyone writes it until told that a later one is active.
+impl Default for Release {
+    fn default() -> Self {
+        Self::TWO
+    }
+}
+
 impl Release {
     pub const ONE: Self = Self(1);
     pub const TWO: Self = Self(2);
@@ -85,6 +92,13 @@ impl Release {
     pub fn earliest_for<T: Serialize + ?Sized>(value: &T) -> (Self, Vec<u8>) {
         let encoded = Self::all().find_map(|it| Some((it, it.encode(value).ok()?)));
         encoded.expect("the latest release can express every value")
+    }
+
+    /// This release, or else the first later one that can express the value. Such a value shows that the
+    /// later one is active, and can reach a writer before that news does.
+    pub fn raised_for<T: Serialize + ?Sized>(self, value: &T) -> Self {
+        let mut earlier = (self.0..Self::LATEST.0).map(Self);
+        earlier.find(|it| it.size_of(value).is_ok()).unwrap_or(self.max(Self::LATEST))
     }
 
     #[inline]

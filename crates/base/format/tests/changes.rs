@@ -106,3 +106,9 @@ fn an_unknown_version_is_not_damage() {
     }
     assert_eq!(FORMAT.decode_padded(&[8, 1, 0]), Ok(1u8));
 }
+
+#[test]
+fn a_writer_goes_beyond_its_release_only_for_a_value_that_needs_it() {
+    let raised = [0u8, 1].map(|it| Release::ONE.raised_for(&Since::<2, _>(it)));
+    assert_eq!(raised, [Release::ONE, Release::TWO]);
+}

@@ -81,6 +81,8 @@ pub struct VersionVector {
     pub latest: Vec<MapVersion>,
     /// How many groups the map has. They are numbered from 0.
     pub groups: u32,
+    /// The active one, at which whoever obeys this map writes.
+    pub release: holdfast_format::Release,
 }
 
 impl VersionVector {

@@ -33,6 +33,8 @@ pub struct Context {
     pub parent_reads: VecDeque<ParentRead>,
     /// For the newest map that this lane has obeyed, or that its retained writes were made under.
     pub receipt: Option<MapReceipt>,
+    /// The one at which new regions of shared memory are written.
+    pub release: holdfast_format::Release,
     /// Known before any volume is granted.
     pub tenure: Tenure,
     pub elder: Elder,

@@ -42,6 +42,6 @@ pub fn add_snapshots(
         }
         volume.history.vacated_below = volume.spec.layer;
         volume.history.sealed_below = volume.spec.layer;
-        Some(Record::Volume(Box::new(volume)).entries())
+        Some(Record::Volume(Box::new(volume)).entries(map.active_release()))
     }))
 }

@@ -17,6 +17,7 @@ pub const LEASE_WAIT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub build: holdfast_wire::Build,
     pub id: ShardId,
     pub server: String,
     /// Stands for its machine, through all its boots.

@@ -41,6 +41,7 @@ impl Format {
         tuning: Tuning,
     ) -> Result<Self, OpenError> {
         let mut superblock = Superblock {
+            release: Default::default(),
             identity,
             owner,
             layout: Layout::new(blocks, tuning)?,

@@ -35,7 +35,7 @@ impl Upgrade {
                 eprintln!("{} There is nothing to finish.", summary(&status));
             }
             Self::Finish => {
-                eprintln!("{}", summary(&client.finish_upgrade(status.active_release + 1)?))
+                eprintln!("{}", summary(&client.finish_upgrade(status.newest_release)?))
             }
         }
         Ok(())

@@ -79,6 +79,7 @@ pub fn start_lane(now: Time, key: &ChecksumKey, gateway: GatewayInfo, entropy: u
         limits: Default::default(),
         meetings: Default::default(),
         entropy,
+        build: Default::default(),
     };
     Lane::new(now, config, Box::new(SimulatedHost::default()))
 }
@@ -104,6 +105,7 @@ impl Cluster {
                 claims: Default::default(),
                 place: 0,
                 entropy: u64::from(index) << 32,
+                build: Default::default(),
             };
             let mut shard = Shard::new(now, config);
             shard.add_drive("drive".into(), blocks, Default::default());

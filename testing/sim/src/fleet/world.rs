@@ -172,6 +172,7 @@ impl World {
                     claims: Default::default(),
                     place: 0,
                     entropy,
+                    build: Default::default(),
                 };
                 let drive = process.drive.as_mut().expect("a shard has a drive");
                 let tuning = holdfast_store::Tuning::for_drive(DRIVE_BLOCKS);
@@ -199,6 +200,7 @@ impl World {
                     limits,
                     meetings: Default::default(),
                     entropy,
+                    build: Default::default(),
                 };
                 Core::Lane(Box::new(Lane::new(now, config, Box::new(SimulatedHost::default()))))
             }

@@ -29,6 +29,8 @@ pub enum Role {
 pub struct Machine {
     pub name: String,
     pub role: Role,
+    /// What it runs, or last ran.
+    pub build: holdfast_wire::Build,
     /// Servers and managers stand in racks that can fail.
     pub rack: Option<usize>,
     /// Its program's threads, each simulated as a process.
@@ -104,6 +106,7 @@ impl World<'_> {
         }
         let pids = first..self.processes.len();
         self.machines.push(Machine {
+            build: Default::default(),
             meetings: Default::default(),
             name,
             role,
@@ -223,6 +226,7 @@ impl World<'_> {
 
     fn start_program(&mut self, id: MachineId) {
         if self.machines[id].is_up() {
+            self.machines[id].build = self.releases.install();
             trace!(self, self.machines[id].name, "STARTED");
             self.track_outage();
             self.machines[id].pids.clone().for_each(|pid| self.start_process(pid));

@@ -9,6 +9,7 @@ mod limps;
 mod machine;
 mod network;
 mod process;
+mod releases;
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ pub use limps::{Limp, Pauses};
 pub use machine::{Machine, MachineId, Role, Slot};
 pub use network::Wall;
 pub use process::{Core, Input, Pid, Process};
+pub use releases::{NEW_RELEASE, Upgrade};
 
 pub const CLUSTER: ClusterId = ClusterId(1);
 /// Far more than any seed needs. Beyond it, something feeds on itself.
@@ -71,6 +73,7 @@ pub struct World<'a> {
     pub awaited_call: Option<api::CallId>,
     pub response: Option<Answer>,
     pub errands: Errands,
+    pub releases: releases::Releases,
     pub tally: Tally,
     pub trace: Option<Trace<'a>>,
     pub digest: u64,
@@ -87,6 +90,7 @@ impl<'a> World<'a> {
         let mut dice = Dice::new(!scenario.seed);
         let mut world = Self {
             key: ChecksumKey::new(std::array::from_fn(|_| dice.word() as u8)),
+            releases: releases::Releases::new(scenario.seed),
             scenario,
             dice,
             now: Time(0),

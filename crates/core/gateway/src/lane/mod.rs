@@ -80,6 +80,7 @@ impl Lane {
             parent_reads: VecDeque::new(),
             for_visitors: VecDeque::new(),
             receipt: None,
+            release: Default::default(),
             tenure: Default::default(),
             elder: Default::default(),
             last_number: 0,

@@ -14,10 +14,9 @@ use crate::Region;
 
 const VERSIONS: Format = Format::new("retained-writes", &[(6, Release::ONE)]);
 pub const FORMAT: u8 = VERSIONS.newest();
-/// A region is read with these too, so a second version must be converted before it is added to.
-const SHAPES: Release = VERSIONS.shapes(Release::LATEST);
-/// The last byte is the format's version.
-pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0") | (FORMAT as u64) << 56;
+/// A region's first word is this and a version, which the region keeps for life.
+const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0");
+const VERSION_SHIFT: u32 = 56;
 /// The word of a place that holds no record.
 pub const BLANK: u64 = u64::from_le_bytes(*b"HF-BLANK");
 pub const CHUNK_SLOTS: usize = 15;
@@ -27,7 +26,7 @@ const LABEL_BYTES: usize = 1024;
 const DESCRIPTOR_BYTES: usize = 64;
 const WORD_BYTES: usize = 8;
 
-/// Whose writes the region holds. Its word is [`MAGIC`], and it never changes.
+/// Whose writes the region holds. Its word is [`first_word`], and it never changes.
 #[derive(Clone, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Label {
@@ -53,8 +52,21 @@ type ReceiptBytes = [u8; 64];
 /// A region that does not begin with a version passes, and is found to be damaged when it is read.
 pub fn check_version(region: &dyn Region) -> Result<(), UnknownVersion> {
     let word = if region.length() < WORD_BYTES { 0 } else { word_at(region, 0) };
-    let [name @ .., version] = word.to_le_bytes();
-    if MAGIC.to_le_bytes().starts_with(&name) { VERSIONS.check(&[version]) } else { Ok(()) }
+    version_in(word).map_or(Ok(()), |it| VERSIONS.check(&[it]))
+}
+
+pub fn first_word(release: Release) -> u64 {
+    MAGIC | u64::from(VERSIONS.version(release)) << VERSION_SHIFT
+}
+
+fn version_in(word: u64) -> Option<u8> {
+    (word % (1 << VERSION_SHIFT) == MAGIC).then_some((word >> VERSION_SHIFT) as u8)
+}
+
+/// The one whose shapes a labelled region has.
+pub fn release_of(region: &dyn Region) -> Result<Release, Garbled> {
+    let version = version_in(word_at(region, 0)).ok_or(Garbled)?;
+    VERSIONS.release_of(version.into()).map_err(|_| Garbled)
 }
 
 /// Readies bytes that have been added at the end of a region.
@@ -71,9 +83,11 @@ pub fn store_receipt(region: &mut dyn Region, key: &ChecksumKey, receipt: MapRec
     let mut places = RECEIPT_OFFSETS.map(|offset| (revision_at(offset).unwrap_or(0), offset));
     places.sort_unstable();
     let [(_, older), (newest, _)] = places;
-    if newest < receipt.version.revision {
+    if newest < receipt.version.revision
+        && let Ok(release) = release_of(region)
+    {
         let mut bytes = ReceiptBytes::new_zeroed();
-        let encoded = SHAPES.encode(&receipt).expect("every release has receipts");
+        let encoded = release.encode(&receipt).expect("every release has receipts");
         bytes[..encoded.len()].copy_from_slice(&encoded);
         region.commit(older, BLANK);
         store(region, key, older, receipt.version.revision, &bytes);
@@ -83,7 +97,9 @@ pub fn store_receipt(region: &mut dyn Region, key: &ChecksumKey, receipt: MapRec
 pub fn load_receipt(region: &dyn Region, key: &ChecksumKey) -> Result<Option<MapReceipt>, Garbled> {
     let [first, second] = RECEIPT_OFFSETS.map(|offset| load::<ReceiptBytes>(region, key, offset));
     let newest = first?.max(second?);
-    newest.map(|(_, bytes)| SHAPES.take(&bytes).map(|it| it.0).map_err(|_| Garbled)).transpose()
+    newest
+        .map(|(_, bytes)| release_of(region)?.take(&bytes).map(|it| it.0).map_err(|_| Garbled))
+        .transpose()
 }
 
 /// One block of data, or one run of zeros. Its word is a ticket, which rises in stream order.

@@ -22,7 +22,7 @@ use crate::context::{Context, Rare};
 use crate::{GuestId, Region};
 pub use contents::Contents;
 pub use layout::FORMAT;
-use layout::{BLANK, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, MAGIC, Slot, Slots};
+use layout::{BLANK, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, Slot, Slots};
 pub use recovery::Remains;
 use recovery::bar_and_remove;
 pub use staged::{Staged, WholeWrite};
@@ -260,7 +260,7 @@ impl Retention {
             let [volume, generation, tenure] =
                 [self.volume.0, self.generation, cx.tenure.since].map(Into::into);
             let label = Label { volume, generation, tenure, name };
-            layout::store(&mut **region, &cx.config.key, 0, MAGIC, &label);
+            layout::store(&mut **region, &cx.config.key, 0, layout::first_word(cx.release), &label);
         }
         region.confirm_length()
     }

@@ -9,9 +9,7 @@ use holdfast_block::{BLOCK_BYTES, Checksum, Extent, LayerId, ObjectKey, Payload,
 use holdfast_map::MapReceipt;
 
 use super::contents::Contents;
-use super::layout::{
-    self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, STAGED, Slot,
-};
+use super::layout::{self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, STAGED, Slot};
 use super::staged::Found;
 use crate::context::{Context, Rare};
 use crate::{GuestId, Region};
@@ -75,8 +73,9 @@ impl Remains {
         } else if region.length() < CHUNK_BYTES {
             return Err(Garbled);
         }
+        layout::release_of(region)?;
         self.label = match layout::load::<Label>(region, key, 0)? {
-            Some((MAGIC, label)) if label.volume.get() == volume.0 => Some(label),
+            Some((_, label)) if label.volume.get() == volume.0 => Some(label),
             _ => return Err(Garbled),
         };
         let mut outcome = layout::load_receipt(region, key).map(|receipt| self.receipt = receipt);

@@ -84,6 +84,7 @@ fn start_lane(
         limits,
         meetings: Default::default(),
         entropy,
+        build: Default::default(),
     };
     Lane::new(now, config, Box::new(host.clone()))
 }
@@ -312,7 +313,12 @@ impl Rig {
         let permits = permits.collect();
         self.hear_manager(FromManager::Grants {
             receipt: PermitKey::new([7; 32]).receipt(version),
-            versions: VersionVector { horizon: 0, latest: vec![version], groups: 1 },
+            versions: VersionVector {
+                horizon: 0,
+                latest: vec![version],
+                groups: 1,
+                ..<_>::default()
+            },
             tenure: self.tenure.since,
             grants: grant.into_iter().chain(self.neighbours.clone()).collect(),
             unchanged,

@@ -61,7 +61,8 @@ impl Continuity {
             .map_or((0, writer), |it| (it.revision, it.writer.counting_one_more()));
         let (key, last) = (Key::Writer(writer).to_string(), in_etcd(mirror, before));
         let guards = [(key, last), (Key::of_writer(writer.spare(0)).to_string(), 0)];
-        swaps.push(Swap { guards: Vec::new(), writes: Record::Writer(counted, before).entries() });
+        let writes = Record::Writer(counted, before).entries(mirror.active_release());
+        swaps.push(Swap { guards: Vec::new(), writes });
         swaps.iter_mut().for_each(|swap| swap.guards.extend(guards.clone()));
         counted
     }
@@ -135,8 +136,9 @@ pub fn attempt(swaps: &[Swap], number: u16) -> Vec<Swap> {
         && let [Change { key, value: Some(value) }] = &writes[..]
         && let Some(Record::Writer(writer, _)) =
             Key::parse(key).and_then(|it| Record::decode(it, value))
+        && let Some(release) = Record::release_of(value)
     {
-        *writes = Record::Writer(writer.spare(number), 0).entries();
+        *writes = Record::Writer(writer.spare(number), 0).entries(release);
     }
     swaps
 }

@@ -37,6 +37,7 @@ impl Manager {
                 }
                 is_behind |= bay.scrubbed_round < self.map.scrub_round
                     || (bay.headroom != Headroom::Enough && self.map.has_trash())
+                    || self.map.release_is_news_to(bay.map_versions.obeyed)
                     || bay.map_versions.newest < self.map.version();
             }
             if is_behind

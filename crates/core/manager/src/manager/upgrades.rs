@@ -82,7 +82,7 @@ impl Manager {
     }
 
     pub(super) fn upgrade_status(&self, view: View) -> UpgradeStatus {
-        let active = view.map.active_release();
+        let active = view.map.decided_release();
         let describe = |(role, name, up, build): Process| ProcessBuild {
             role: role.to_owned(),
             name,
@@ -107,8 +107,8 @@ impl Manager {
         let active = status.active_release;
         if release == active {
             return Ok(Step::Done(status));
-        } else if release.checked_sub(1) != Some(active) {
-            let why = format!("the cluster is at release {active}, and can go only to the next");
+        } else if release < active {
+            let why = format!("the cluster is at release {active}, and cannot go back");
             return Err(ErrorKind::Conflict.because(why));
         }
         let awaited = awaited(&status.processes, release);

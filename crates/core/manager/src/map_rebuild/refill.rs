@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::Time;
+use holdfast_format::Release;
 use holdfast_map::WriterId;
 
 use super::Recovered;
@@ -221,12 +222,13 @@ impl Refill {
         let Stage::Marked(Marked { guards, revision, keys }) = stage else {
             panic!("a map was to be written without a marker");
         };
+        let release = settle_release(&mut recovered);
         let highest = recovered.highest_revision.max(revision);
         let versions = successor_of(highest, self.nonce);
         let [Record::RevisionBase(base), ..] = versions else { unreachable!("that comes first") };
         let last = versions.into_iter().chain(recovered.records.remove(&MARKED));
-        let last: Vec<_> = last.flat_map(|record| record.entries()).collect();
-        let puts: Vec<_> = recovered.into_records(base).map(|it| it.entries()).collect();
+        let last: Vec<_> = last.flat_map(|record| record.entries(release)).collect();
+        let puts: Vec<_> = recovered.into_records(base).map(|it| it.entries(release)).collect();
         let kept: BTreeSet<_> =
             puts.iter().flatten().chain(&last).map(|change| &change.key).collect();
         let stale = keys.into_iter().filter(|key| !kept.contains(key));
@@ -248,6 +250,19 @@ impl Filled {
         let is_whole = found().all(is_new) && found().count() == self.keys.len();
         found().max_by_key(|it| it.modified).filter(|_| is_whole)
     }
+}
+
+/// The active release of the rebuilt map. Its own record may have been lost, while others need it.
+fn settle_release(recovered: &mut Recovered) -> Release {
+    let raise = |release: Release, record: &Record| match record {
+        Record::ActiveRelease(active) => release.max(*active),
+        record => release.raised_for(record),
+    };
+    let release = recovered.records.values().fold(Release::default(), raise);
+    if release != Release::default() {
+        recovered.records.insert(Key::ActiveRelease, Record::ActiveRelease(release));
+    }
+    release
 }
 
 /// The keys of one record are never parted. A manager takes the newest of their revisions for the

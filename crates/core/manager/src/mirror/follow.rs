@@ -241,7 +241,7 @@ impl Mirror {
             Record::Electorate(electorate) => self.electorate = electorate,
             Record::Announcement => self.news.announcement = true,
             Record::Project(it) => drop(self.projects.insert(ProjectRecord::slot(&it.name), it)),
-            Record::ActiveRelease(release) => self.active_release = Some(release),
+            Record::ActiveRelease(release) => self.active_release = release,
             Record::Tally(_) => {}
             Record::Intent(intent) => {
                 self.charge_intent(&intent);

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
+use holdfast_format::Release;
 use serde::{Deserialize, Serialize};
 
 use super::records::{decode, encode};
@@ -57,8 +58,8 @@ impl<'a> Parts<'a> {
 
 impl Record {
     /// What to write, in one transaction, to an etcd that does not have this record.
-    pub fn entries(&self) -> Vec<Change> {
-        Mirror::default().changes(self.key(), Some(self))
+    pub fn entries(&self, release: Release) -> Vec<Change> {
+        Mirror { active_release: release, ..Mirror::default() }.changes(self.key(), Some(self))
     }
 }
 

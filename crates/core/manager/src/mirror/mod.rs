@@ -87,7 +87,7 @@ pub struct Mirror {
     /// The one that an intent is about to put in its place.
     pub next_electorate: Option<Electorate>,
 
-    active_release: Option<Release>,
+    active_release: Release,
     modified: BTreeMap<Key, Revision>,
     changes: changes::Changes,
     accounts: projects::Accounts,
@@ -157,7 +157,22 @@ impl Edit {
 
 impl Mirror {
     pub fn active_release(&self) -> Release {
-        self.active_release.unwrap_or(Release::TWO)
+        self.active_release
+    }
+
+    /// The active release, or the one that will be once the drives have saved it. Nothing calls that off.
+    pub fn decided_release(&self) -> Release {
+        let intent = Key::ActiveRelease.subject().and_then(|it| self.intents.get(&it));
+        let mut writes = intent.into_iter().flat_map(|it| &it.writes);
+        match writes.find_map(|(key, changes)| self.record_after(*key, changes)) {
+            Some(Record::ActiveRelease(release)) => release,
+            _ => self.active_release,
+        }
+    }
+
+    /// Whether a drive that has obeyed this version has yet to hear of the active release.
+    pub fn release_is_news_to(&self, obeyed: Option<holdfast_map::MapVersion>) -> bool {
+        obeyed.map(|it| it.revision) < self.modified.get(&Key::ActiveRelease).copied()
     }
 
     pub fn put(&self, record: Record) -> Edit {

@@ -411,6 +411,11 @@ impl Record {
         XxHash3_64::oneshot(&[&[VERSIONS.version(release)], &bytes[..]].concat())
     }
 
+    /// The one whose shapes an encoded record has.
+    pub fn release_of(value: &[u8]) -> Option<Release> {
+        VERSIONS.release_of((*value.first()?).into()).ok()
+    }
+
     pub fn decode(key: Key, value: &[u8]) -> Option<Self> {
         decode(value).filter(|record: &Self| record.key() == key)
     }

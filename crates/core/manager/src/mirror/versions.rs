@@ -112,7 +112,8 @@ impl Mirror {
         let named = reported.iter().filter_map(|it| self.versions.of(it.writer));
         let latest: BTreeSet<_> = since.take(MOST_SENT).chain(named).chain([newest]).collect();
         let (horizon, groups) = (self.versions.horizon, self.next_group().0);
-        VersionVector { horizon, latest: latest.into_iter().collect(), groups }
+        let release = self.active_release();
+        VersionVector { horizon, latest: latest.into_iter().collect(), groups, release }
     }
 
     /// Keeps the writers' records from piling up for ever.

@@ -1,7 +1,7 @@
 //! The rules of an upgrade from release 2 to a release 3 that has the same shapes.
 
 use holdfast_manager::Config;
-use holdfast_manager::api::{FinishUpgrade, MapRebuildState, Request};
+use holdfast_manager::api::{FinishUpgrade, MapRebuildState, Request, Response};
 use holdfast_map::{Endpoint, ManagerId};
 use holdfast_wire::notice::Notice;
 use holdfast_wire::{Build, Message, Node, Release};
@@ -108,4 +108,14 @@ fn the_active_release_survives_a_rebuild_of_the_map() {
     assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
     world.run_until_healthy(20);
     assert_eq!(world.status(0).active_release, 3);
+}
+
+/// It takes effect whenever the drives save it, so an operator must not think that the old build can go back.
+#[test]
+fn a_finish_that_has_timed_out_is_shown_as_done() {
+    let mut world = all_upgraded();
+    world.catalogs.deaf_groups.extend(world.servers.iter().flat_map(|it| it.routes.keys()));
+    assert!(finish(&mut world, 3).unwrap_err().contains("waiting to be saved"));
+    let Ok(Response::Upgrade(status)) = world.call(1, Request::ShowUpgrade) else { panic!() };
+    assert_eq!((status.active_release, world.status(1).active_release), (3, 3));
 }

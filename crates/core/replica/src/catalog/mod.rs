@@ -31,8 +31,9 @@ pub fn ends_in(blocks: &[Block]) -> bool {
     blocks.last().is_none_or(|block| block.content == Content::Absent)
 }
 
-fn encode(fragments: &[Fragment]) -> Bytes {
-    let mut bytes = VERSIONS.encode(Release::LATEST, fragments).expect("they are plain data");
+fn encode(release: Release, fragments: &[Fragment]) -> Bytes {
+    let release = release.raised_for(fragments);
+    let mut bytes = VERSIONS.encode(release, fragments).expect("they are plain data");
     assert!(bytes.len() <= BLOCK_BYTES, "a catalog block was overfilled");
     bytes.resize(BLOCK_BYTES, 0);
     bytes.into()

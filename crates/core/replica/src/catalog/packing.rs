@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, VolumeId};
+use holdfast_format::Release;
 use holdfast_wire::catalog::{self, Entry, Fragment, Subject};
 
 /// What is left of a block after its format and its count of fragments.
@@ -133,10 +134,10 @@ impl Packing {
     }
 
     /// The lowest block that must be written, and its bytes.
-    pub fn take_dirty(&mut self) -> Option<(usize, Bytes)> {
+    pub fn take_dirty(&mut self, release: Release) -> Option<(usize, Bytes)> {
         let number = self.dirty.pop_first()?;
         assert!(!self.blocks[number].is_lost, "a lost block would be overwritten unreported");
-        Some((number, super::encode(&self.blocks[number].fragments)))
+        Some((number, super::encode(release, &self.blocks[number].fragments)))
     }
 
     /// All that was placed is durable, so the room of the versions before it is free.
@@ -168,7 +169,6 @@ impl Packing {
 #[cfg(test)]
 mod tests {
     use holdfast_block::{Block, Checksum, Content, Version};
-    use holdfast_format::Release;
 
     use super::*;
 
@@ -185,7 +185,7 @@ mod tests {
     }
 
     fn write(packing: &mut Packing, disk: &mut Vec<Bytes>) -> Vec<usize> {
-        let blocks: Vec<_> = std::iter::from_fn(|| packing.take_dirty()).collect();
+        let blocks: Vec<_> = std::iter::from_fn(|| packing.take_dirty(Release::LATEST)).collect();
         for (number, bytes) in &blocks {
             disk.resize(disk.len().max(number + 1), Bytes::new());
             disk[*number] = bytes.clone();
@@ -218,12 +218,12 @@ mod tests {
         let new = Entry { bytes: vec![14; 6000].into(), ..old.clone() };
         let first = Fragment { encoding: 0.into(), ..old.fragment(0, old.bytes.slice(..4000)) };
         let block = crate::catalog::VERSIONS.encode(Release::ONE, &[first][..]).unwrap();
-        let mut disk = vec![Bytes::from(block), crate::catalog::encode(&[])];
+        let mut disk = vec![Bytes::from(block), crate::catalog::encode(Release::LATEST, &[])];
         // A lost block may have the rest of the old one, so its beginning is kept.
         let mut packing = Packing::load([read(&disk), vec![None]].concat());
         packing.place(new.clone());
         write(&mut packing, &mut disk);
-        disk[2] = crate::catalog::encode(&[]);
+        disk[2] = crate::catalog::encode(Release::LATEST, &[]);
         assert_eq!(catalog::assemble(read(&disk).iter().flatten().flatten())[&new.subject], new);
     }
 
@@ -235,7 +235,7 @@ mod tests {
             let entry = entry(version % 10, version);
             packing.place(entry.clone());
             let is_cut = version % 3 == 0;
-            while let Some((number, bytes)) = packing.take_dirty() {
+            while let Some((number, bytes)) = packing.take_dirty(Release::LATEST) {
                 disk.resize(disk.len().max(number + 1), Bytes::new());
                 disk[number] = bytes;
                 let found = catalog::assemble(read(&disk).iter().flatten().flatten());

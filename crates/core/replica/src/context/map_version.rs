@@ -38,6 +38,8 @@ impl Local {
     /// ignored too. That costs nothing, because the other has already said whatever it has to say.
     #[must_use]
     pub fn admit_map(&mut self, versions: &VersionVector) -> bool {
+        // An upgrade is never undone, so any map's word on that is good.
+        self.store.raise_release(versions.release.min(self.own_release));
         self.map_versions.obeying(versions).map(|known| self.keep_map_versions(known)).is_some()
     }
 
@@ -69,8 +71,9 @@ impl Local {
         if posted.revision < stored.revision || *posted == stored {
             return true;
         }
+        let release = self.store.release();
         let row = |volumes: &[_]| {
-            metadata::encode(&PostedDeletes { volumes: volumes.to_vec(), ..*posted })
+            metadata::encode(release, &PostedDeletes { volumes: volumes.to_vec(), ..*posted })
         };
         let mut rows = posted.volumes.chunks(POSTED_PER_ROW).map(row);
         posted_rows().all(|name| {
@@ -94,7 +97,7 @@ impl Local {
         known: KnownVersions,
         submit: fn(&mut Store, Entry) -> Result<Ticket, Refusal>,
     ) -> Result<Ticket, Refusal> {
-        let change = metadata::set(MAP_VERSIONS, &known);
+        let change = metadata::set(self.store.release(), MAP_VERSIONS, &known);
         let ticket = submit(&mut self.store, Entry { group: OF_THE_DRIVE, change, head: None })?;
         (self.map_versions, self.map_versions_ticket) = (known, Some(ticket));
         Ok(ticket)

@@ -68,7 +68,10 @@ impl List {
     ) -> Result<(), Refusal> {
         let mut rows = items.chunks(self.per_row);
         for (row, name) in self.names().enumerate() {
-            let value = rows.next().or((row < least_rows).then_some(&[])).map(|it| encode(&it));
+            let value = rows
+                .next()
+                .or((row < least_rows).then_some(&[]))
+                .map(|it| encode(cx.release(), &it));
             if cx.local.store.metadata_value(cx.group(), name) != value.as_ref() {
                 cx.submit(Change::Metadata { name, value }, None)?;
             }
@@ -143,8 +146,8 @@ impl HardState {
         self.settled_in(record).max(self.intact_in(record, head))
     }
 
-    pub fn as_change(&self) -> Change {
-        set(HARD_STATE, self)
+    pub fn as_change(&self, release: Release) -> Change {
+        set(release, HARD_STATE, self)
     }
 }
 
@@ -177,8 +180,8 @@ pub fn delta(store: &Store, group: GroupId) -> Option<Delta> {
     load(store, group, DELTA)
 }
 
-pub fn set_delta(delta: Option<Delta>) -> Change {
-    Change::Metadata { name: DELTA, value: delta.as_ref().map(encode) }
+pub fn set_delta(release: Release, delta: Option<Delta>) -> Change {
+    Change::Metadata { name: DELTA, value: delta.map(|it| encode(release, &it)) }
 }
 
 /// A drive that is out of rows remembers fewer breaks, since peering must go on.
@@ -190,7 +193,7 @@ pub fn save_lineage(cx: &mut Context, lineage: &Lineage) -> Result<(), Refusal> 
     };
     let lineage = lineage.clone().keeping_breaks(room);
     // This goes first, because it says which breaks are about to be forgotten.
-    cx.submit(set(LINEAGE, &lineage.clone().with_breaks(Vec::new())), None)?;
+    cx.submit(set(cx.release(), LINEAGE, &lineage.clone().with_breaks(Vec::new())), None)?;
     BREAKS.save(cx, lineage.breaks(), 1)
 }
 
@@ -227,12 +230,15 @@ pub fn load<T: DeserializeOwned>(store: &Store, group: GroupId, name: u64) -> Op
     decode(store.metadata_value(group, name)?)
 }
 
-pub fn set(name: u64, value: &impl Serialize) -> Change {
-    Change::Metadata { name, value: Some(encode(value)) }
+pub fn set(release: Release, name: u64, value: &impl Serialize) -> Change {
+    Change::Metadata { name, value: Some(encode(release, value)) }
 }
 
-pub fn encode(value: &impl Serialize) -> Bytes {
-    VERSIONS.encode(Release::LATEST, value).expect("metadata is made of plain values").into()
+pub fn encode(release: Release, value: &impl Serialize) -> Bytes {
+    VERSIONS
+        .encode(release.raised_for(value), value)
+        .expect("metadata is made of plain values")
+        .into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
@@ -271,7 +277,7 @@ mod tests {
             merged: Version::MAX,
             newest_writer: max,
         };
-        assert!(encode(&fence).len() <= holdfast_store::MAX_METADATA_BYTES);
+        assert!(encode(Release::LATEST, &fence).len() <= holdfast_store::MAX_METADATA_BYTES);
     }
 
     #[test]

@@ -77,7 +77,7 @@ fn put(
     if is_new && !cx.route.record.awaits(cx.me()) && cx.local.room_for_fences() == FenceRoom::Full {
         return Err(Refusal::Full);
     }
-    cx.submit(metadata::set(name(volume), &fence), head)
+    cx.submit(metadata::set(cx.release(), name(volume), &fence), head)
 }
 
 fn add_gap(cx: &mut Context, gap: Gap, head: Option<Version>) -> Result<Ticket, Refusal> {

@@ -26,8 +26,9 @@ pub fn load(store: &Store, group: GroupId) -> Option<Route> {
 
 /// How many rows of metadata the copy's route needs.
 pub fn count(store: &Store, group: GroupId) -> usize {
-    load(store, group)
-        .map_or(0, |route| metadata::encode(&route).len().div_ceil(MAX_METADATA_BYTES))
+    load(store, group).map_or(0, |route| {
+        metadata::encode(store.release(), &route).len().div_ceil(MAX_METADATA_BYTES)
+    })
 }
 
 /// A standby keeps none unless it is a witness, because the group does not depend on it.
@@ -38,7 +39,7 @@ pub fn save(store: &mut Store, route: &Route) -> Result<(), Refusal> {
         return Ok(());
     }
     let is_kept = record.member(me).is_some() || record.awaits(me);
-    let bytes = if is_kept { metadata::encode(route) } else { Bytes::new() };
+    let bytes = if is_kept { metadata::encode(store.release(), route) } else { Bytes::new() };
     let first = ROUTE + u64::from(config) * PARTS_PER_CONFIG;
     let changes = replacing(store.metadata_among(group, NAMES).map(|it| it.0), first, &bytes);
     changes.into_iter().try_for_each(|(name, value)| {

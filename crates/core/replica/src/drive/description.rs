@@ -72,7 +72,7 @@ mod tests {
     fn a_catalog_of_an_unknown_version_is_not_called_damaged() {
         let mut it = Fixture::new(record(&[A, B], &[]));
         let hard_state = HardState { outdated: true, ..HardState::default() };
-        it.cx().submit(hard_state.as_change(), None).unwrap();
+        it.cx().submit(hard_state.as_change(<_>::default()), None).unwrap();
         let bytes = vec![catalog::FORMAT + 1; 4096].into();
         let content =
             holdfast_block::Content::Data { checksum: holdfast_block::Checksum(0), bytes };

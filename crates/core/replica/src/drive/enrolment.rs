@@ -169,7 +169,11 @@ impl Enrolment {
                     if marked != saved
                         && (saved != HardState::default() || with_terms.contains(&group))
                     {
-                        store.submit(Entry { group, change: marked.as_change(), head: None })?;
+                        store.submit(Entry {
+                            group,
+                            change: marked.as_change(store.release()),
+                            head: None,
+                        })?;
                     }
                 }
                 medium::record(store, self.form.medium);

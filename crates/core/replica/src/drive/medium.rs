@@ -15,7 +15,7 @@ pub fn is_duplicate(store: &Store, found_on: Medium) -> bool {
 }
 
 pub fn record(store: &mut Store, medium: Medium) {
-    let change = metadata::set(MEDIUM, &medium);
+    let change = metadata::set(store.release(), MEDIUM, &medium);
     // A drive that has no row left for its first record must serve all the same. A failed store reports itself.
     let _ = store.submit(Entry { group: OF_THE_DRIVE, change, head: None });
 }

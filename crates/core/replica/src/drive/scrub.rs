@@ -219,7 +219,8 @@ impl Scrub {
     }
 
     fn save(&self, copies: &mut Copies) {
-        let change = metadata::set(BOOKMARK, &(self.finished_round, self.place.group));
+        let release = copies.local.store.release();
+        let change = metadata::set(release, BOOKMARK, &(self.finished_round, self.place.group));
         // Without its bookmark, the scrub only repeats some work.
         let _ =
             copies.local.store.submit(Entry { group: metadata::OF_THE_DRIVE, change, head: None });

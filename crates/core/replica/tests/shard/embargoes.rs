@@ -48,7 +48,7 @@ fn started(server: usize) -> Shard {
 
 fn map_at(version: MapVersion) -> VersionVector {
     let horizon = if version == REBUILT { 200 } else { 0 };
-    VersionVector { horizon, latest: vec![version], groups: 1 }
+    VersionVector { horizon, latest: vec![version], groups: 1, ..<_>::default() }
 }
 
 impl Group {

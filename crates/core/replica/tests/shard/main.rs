@@ -118,6 +118,7 @@ fn shard_at(
         recover: holdfast_replica::recover_in_place,
         claims: claims.clone(),
         entropy: 1 + (u64::from(index) << 32),
+        build: Default::default(),
     };
     Shard::new(Time(0), config)
 }

@@ -44,7 +44,8 @@ fn a_copy_is_not_erased_on_the_word_of_a_fork() {
     let [seen, forked] = [(10, 1), (1000, 2)]
         .map(|(revision, writer)| MapVersion { revision, writer: WriterId(writer) });
     let mut copies_after = |latest: &[MapVersion], routes| {
-        let versions = VersionVector { horizon: 0, latest: latest.to_vec(), groups: 1 };
+        let versions =
+            VersionVector { horizon: 0, latest: latest.to_vec(), groups: 1, ..<_>::default() };
         let releases = vec![(DriveId(1), GROUP, eviction().record.config)];
         let orders =
             FromManager::Orders(Orders { versions, routes, releases, ..Orders::default() });
@@ -144,7 +145,7 @@ fn an_announcement_is_confirmed_only_once_it_is_durable() {
 fn a_version_is_said_to_be_noted_only_once_it_is_durable() {
     let (mut shard, mut drives, mut now) = enrolled();
     let version = MapVersion { revision: 10, writer: WriterId(1) };
-    let versions = VersionVector { horizon: 0, latest: vec![version], groups: 5 };
+    let versions = VersionVector { horizon: 0, latest: vec![version], groups: 5, ..<_>::default() };
     let orders = Orders { versions, must_note: vec![DriveId(1)], ..Orders::default() };
     shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Orders(orders)));
     let noted = |shard: &mut Shard| {
@@ -193,7 +194,7 @@ fn embargo(shard: &mut Shard, now: Time, revision: u64) {
 
 fn order(shard: &mut Shard, now: Time, (horizon, revision): (u64, u64), route: Route) {
     let latest = vec![MapVersion { revision, writer: WriterId(1) }];
-    let versions = VersionVector { horizon, latest, groups: 1 };
+    let versions = VersionVector { horizon, latest, groups: 1, ..<_>::default() };
     let orders = Orders { versions, routes: vec![route], ..Orders::default() };
     shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Orders(orders)));
 }
@@ -260,7 +261,8 @@ fn a_copy_that_has_forgotten_a_term_on_a_losing_side_says_that_it_ignores_its_ro
 fn a_drive_soon_asks_for_routes_again_if_newer_orders_have_overtaken_the_answer() {
     let (mut shard, mut drives, mut now) = enrolled();
     let latest = vec![MapVersion { revision: 10, writer: WriterId(1) }];
-    let (versions, mut route) = (VersionVector { horizon: 0, latest, groups: 2 }, first_route());
+    let (versions, mut route) =
+        (VersionVector { horizon: 0, latest, groups: 2, ..<_>::default() }, first_route());
     route.record.id = GroupId(1);
     let orders = Orders { versions, routes: vec![route], ..Orders::default() };
     shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Orders(orders)));
@@ -287,7 +289,7 @@ fn a_stream_of_commands_costs_a_drive_ten_writes_a_second() {
     for revision in 1..=2000 {
         now = now.max(began + Duration::from_millis(5 * revision));
         let latest = vec![MapVersion { revision, writer: WriterId(1) }];
-        let versions = VersionVector { horizon: 0, latest, groups: 1 };
+        let versions = VersionVector { horizon: 0, latest, groups: 1, ..<_>::default() };
         let orders = Orders { versions, must_note: vec![DriveId(1)], ..Orders::default() };
         shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Orders(orders)));
         shard.advance(now);
@@ -312,8 +314,10 @@ fn a_stream_of_commands_costs_a_drive_ten_writes_a_second() {
 fn a_note_waits_for_the_deletes_even_if_its_version_is_durable_already() {
     let (mut shard, mut drives, mut now) = enrolled();
     let latest = vec![MapVersion { revision: 10, writer: WriterId(1) }];
-    let first =
-        Orders { versions: VersionVector { horizon: 0, latest, groups: 1 }, ..Orders::default() };
+    let first = Orders {
+        versions: VersionVector { horizon: 0, latest, groups: 1, ..<_>::default() },
+        ..Orders::default()
+    };
     let posted = holdfast_wire::control::PostedDeletes {
         revision: 9,
         volumes: vec![holdfast_block::VolumeId(1)],

@@ -88,7 +88,7 @@ impl Checkpoint {
         let index = &mut state.index;
         let mut superblock = Superblock { spill, ..state.superblock.clone() };
         superblock.generation += 1;
-        superblock.starts = index.starts;
+        (superblock.starts, superblock.release) = (index.starts, state.release);
         superblock.trim_journal(cut.sequence);
         Self {
             phase: Phase::Settle,

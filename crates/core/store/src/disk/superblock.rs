@@ -13,7 +13,7 @@ use super::node::{NodeRef, Totals, Tree};
 use crate::{Identity, Label, Owner};
 
 const FORMAT: Format = Format::new("drive", &[(10, Release::ONE), (11, Release::TWO)]);
-/// The one that is written.
+/// The newest.
 pub const FORMAT_VERSION: u32 = FORMAT.newest() as u32;
 /// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.
 pub const MARK_ADDRESS: u64 = 256;
@@ -52,6 +52,8 @@ pub struct Session {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Superblock {
+    /// The one at which it is written.
+    pub release: Release,
     pub identity: Identity,
     pub owner: Option<Owner>,
     pub layout: Layout,
@@ -105,7 +107,8 @@ impl Superblock {
 
     pub fn label(&self) -> Label {
         let (drive, owner) = (self.identity.drive, self.owner.clone());
-        Label { drive, format: FORMAT_VERSION, owner, is_new: self.sessions.is_empty() }
+        let format = FORMAT.version(self.release).into();
+        Label { drive, format, owner, is_new: self.sessions.is_empty() }
     }
 
     pub fn session_of(&self, sequence: u64) -> Option<u64> {
@@ -120,10 +123,11 @@ impl Superblock {
     }
 
     pub fn encode(&self) -> [u8; BLOCK_BYTES] {
-        let tuning = self.layout.tuning;
+        let roots = (self.index, self.spill, Since::<2, _>((self.owner.clone(), self.dropped_at)));
+        let (release, tuning) = (self.release.raised_for(&roots), self.layout.tuning);
         let mut fields = Fields {
             magic: MAGIC,
-            format: FORMAT_VERSION.into(),
+            format: u32::from(FORMAT.version(release)).into(),
             cluster: self.identity.cluster.0.into(),
             drive: self.identity.drive.0.into(),
             key: self.identity.key.seed(),
@@ -153,8 +157,7 @@ impl Superblock {
         }
         let mut block = [0; BLOCK_BYTES];
         fields.write_to_prefix(&mut block).expect("the fields fit a block");
-        let roots = (self.index, self.spill, Since::<2, _>((self.owner.clone(), self.dropped_at)));
-        let roots = FORMAT.shapes(Release::LATEST).encode(&roots);
+        let roots = FORMAT.shapes(release).encode(&roots);
         let roots = roots.expect("the format that is written can express them");
         block[size_of::<Fields>()..][..roots.len()].copy_from_slice(&roots);
         let checksum = checksum_of(&block);
@@ -194,6 +197,7 @@ impl Superblock {
         let root_pages = fields.root_pages[..layout.root_pages().len()].iter();
         let ((index, spill, Since::<2, _>((owner, dropped_at))), _) = release.take(rest).ok()?;
         let superblock = Self {
+            release: release.max(Release::default()),
             identity: Identity {
                 cluster: ClusterId(fields.cluster.get()),
                 drive: DriveId(fields.drive.get()),

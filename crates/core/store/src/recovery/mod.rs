@@ -273,6 +273,7 @@ impl Recovered {
         let Self { loaded, superblock, last_piece, dropped, .. } = self;
         let Loaded { index, space, pages, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
+            release: superblock.release,
             identity: superblock.identity.clone(),
             io: Io::committing_by(sync_method),
             journal: Journal::new(&superblock, last_piece),

@@ -175,6 +175,7 @@ impl Gateway {
                 limits,
                 meetings: meetings.clone(),
                 entropy: entropy(),
+                build: crate::own_build(),
             };
             let lane = Lane::new(now(), config, Box::new(host.clone()));
             loops.push(LaneLoop::new(

@@ -128,7 +128,8 @@ impl Disagreements {
     pub fn save(&mut self, cx: &mut Context) {
         let first = self.objects.first_key_value().map(|(&object, &blocks)| (object, blocks));
         if first != self.saved {
-            let (name, value) = (metadata::DISAGREEMENT, first.as_ref().map(metadata::encode));
+            let (name, value) =
+                (metadata::DISAGREEMENT, first.map(|it| metadata::encode(cx.release(), &it)));
             // Without room it is tried again.
             if cx.submit(Change::Metadata { name, value }, None).is_ok() {
                 self.saved = first;

@@ -82,7 +82,7 @@ impl Damage {
         let listed = ends.into_iter().flatten().map(|end| end.copied().map(Span::of));
         let span = Span::around(listed.chain([self.overflow, self.forgotten]));
         if span != self.saved {
-            let value = span.as_ref().map(metadata::encode);
+            let value = span.as_ref().map(|it| metadata::encode(cx.release(), it));
             // Without room it is tried again. A store that has failed reports that by itself.
             if cx.submit(Change::Metadata { name: metadata::DAMAGE, value }, None).is_ok() {
                 self.saved = span;

@@ -56,7 +56,7 @@ impl History {
         };
         if concerns_prunes && self.hard_state.pruned_through != settled {
             self.hard_state.pruned_through = settled;
-            cx.submit(self.hard_state.as_change(), None)?;
+            cx.submit(self.hard_state.as_change(cx.release()), None)?;
         }
         Ok(())
     }
@@ -65,7 +65,7 @@ impl History {
     pub fn inherit_pruning(&mut self, cx: &mut Context, through: Version) -> Result<(), Refusal> {
         if through > self.hard_state.pruned_through {
             self.hard_state.pruned_through = through;
-            cx.submit(self.hard_state.as_change(), None)?;
+            cx.submit(self.hard_state.as_change(cx.release()), None)?;
         }
         Ok(())
     }
@@ -74,7 +74,7 @@ impl History {
     /// sync may be abandoned, and a history may then win that has the very writes which it took back.
     pub fn begin_sync(&mut self, cx: &mut Context, follow: &Follow) -> Result<(), Refusal> {
         if std::mem::take(&mut self.hard_state.displaced.0) {
-            cx.submit(self.hard_state.as_change(), None)?;
+            cx.submit(self.hard_state.as_change(cx.release()), None)?;
         }
         let target = &follow.lineage;
         let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
@@ -90,14 +90,14 @@ impl History {
         }
         if !head_still_speaks && self.hard_state.intact != Intact::Through(kept) {
             self.hard_state.intact = Intact::Through(kept);
-            cx.submit(self.hard_state.as_change(), None)?;
+            cx.submit(self.hard_state.as_change(cx.release()), None)?;
         }
         if let Some(delta) = &mut self.delta {
             let intact = delta.intact_through.unwrap_or(head);
             let kept = own.shared_with(target, intact);
             if kept < intact {
                 delta.intact_through = Some(kept);
-                cx.submit(metadata::set_delta(self.delta), None)?;
+                cx.submit(metadata::set_delta(cx.release(), self.delta), None)?;
             }
         }
         Ok(())
@@ -115,10 +115,10 @@ impl History {
 
     pub fn save(&self, cx: &mut Context) -> Result<(), Refusal> {
         if self.hard_state != HardState::load(&cx.local.store, cx.group()) {
-            cx.submit(self.hard_state.as_change(), None)?;
+            cx.submit(self.hard_state.as_change(cx.release()), None)?;
         }
         if self.delta != metadata::delta(&cx.local.store, cx.group()) {
-            cx.submit(metadata::set_delta(self.delta), None)?;
+            cx.submit(metadata::set_delta(cx.release(), self.delta), None)?;
         }
         Ok(())
     }

@@ -93,7 +93,7 @@ pub fn take_back_pulled_writes(
     }
     // The attempt may be abandoned while those blocks are stale.
     history.hard_state.intact = Intact::Through(floor.min(whole_through(cx, history)));
-    cx.submit(history.hard_state.as_change(), None)?;
+    cx.submit(history.hard_state.as_change(cx.release()), None)?;
     for (_, object, blocks, _) in cut_off {
         cx.count(Rare::TailGivenUp);
         blocks.iter().for_each(|it| _ = cx.local.store.take_back(group, object, it as u8, floor));

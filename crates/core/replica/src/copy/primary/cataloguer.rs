@@ -165,7 +165,7 @@ impl Cataloguer {
     }
 
     fn write_next(&mut self, cx: &mut Context, sequencer: &mut Sequencer) -> Step {
-        let (number, bytes) = self.packing.take_dirty().expect("the packing is dirty");
+        let (number, bytes) = self.packing.take_dirty(cx.release()).expect("the packing is dirty");
         let (object, first) =
             (number / usize::from(OBJECT_BLOCKS), number % usize::from(OBJECT_BLOCKS));
         let extent =

@@ -271,11 +271,11 @@ impl CatchUp {
         }
         let head = if held == 0 { self.lineage.last() } else { epoch.at(held) };
         metadata::save_lineage(cx, &self.lineage)?;
-        let ticket = cx.submit(history.hard_state.as_change(), Some(head))?;
+        let ticket = cx.submit(history.hard_state.as_change(cx.release()), Some(head))?;
         match history.delta.take_if(|_| history.hard_state.activated == epoch) {
             Some(_) => {
                 metadata::save_stretches(cx, &[])?;
-                cx.submit(metadata::set_delta(None), None)
+                cx.submit(metadata::set_delta(cx.release(), None), None)
             }
             None => Ok(ticket),
         }

@@ -1,0 +1,81 @@
+//! Two releases in one cluster. In every run, each start of a program installs one of them at random.
+//!
+//! Invariant: nothing is written at the new release before an operator has asked to finish the upgrade,
+//! and every message can be said in the older release of its two ends.
+
+use holdfast_replica::Bay;
+use holdfast_wire::{Build, Message, Release};
+
+use super::{Core, Pid, World};
+use crate::dice::Dice;
+
+/// Release 1 is never spoken. So until there is a release 3, it is release 2 under another number.
+pub const NEW_RELEASE: Release = match Release::LATEST {
+    Release::TWO => Release::numbered(3),
+    latest => latest,
+};
+const OLD_RELEASE: Release = Release::numbered(NEW_RELEASE.number() - 1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Upgrade {
+    Undecided,
+    /// Only the new release is installed from now on.
+    Installing,
+    Finishing,
+}
+
+pub struct Releases {
+    pub upgrade: Upgrade,
+    /// Its own, so that the rest of a run is the same as if there were one release.
+    dice: Dice,
+}
+
+impl Releases {
+    pub fn new(seed: u64) -> Self {
+        Self { upgrade: Upgrade::Undecided, dice: Dice::new(seed.rotate_left(16)) }
+    }
+
+    pub(super) fn install(&mut self) -> Build {
+        let is_old = self.upgrade == Upgrade::Undecided && self.dice.chance(0.5);
+        Build { release: if is_old { OLD_RELEASE } else { NEW_RELEASE }, commit: 0 }
+    }
+}
+
+impl World<'_> {
+    /// What a connection's handshake and its frames do.
+    pub(super) fn agree_on_a_release(
+        &mut self,
+        from: Pid,
+        to: Pid,
+        core: &mut Core,
+        message: &Message,
+    ) {
+        let [theirs, ours] = [from, to].map(|it| self.machines[self.processes[it].machine].build);
+        if let Core::Manager(manager) = core {
+            manager.handle_build(self.processes[from].endpoint, theirs);
+        }
+        let agreed = ours.release.agreed_with(theirs.release).expect("they are neighbours");
+        if agreed.raised_for(message) != agreed {
+            self.fail("a message is too new for its connection", format!("{message:?}"));
+        }
+    }
+
+    pub(super) fn check_written_release(&mut self, pid: Pid, core: &Core) {
+        if self.releases.upgrade != Upgrade::Finishing
+            && self.written_releases(pid, core).any(|it| it > OLD_RELEASE)
+        {
+            self.fail(
+                "a drive is written at a release that is not active",
+                self.processes[pid].name.clone(),
+            );
+        }
+    }
+
+    /// Of each of the process's open drives.
+    pub fn written_releases(&self, pid: Pid, core: &Core) -> impl Iterator<Item = Release> {
+        (0..self.processes[pid].slots.len()).filter_map(move |bay| match core {
+            Core::Shard(shard) => Some(shard.store(Bay(bay))?.release()),
+            Core::Lane(_) | Core::Manager(_) => None,
+        })
+    }
+}

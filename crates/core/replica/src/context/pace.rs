@@ -16,7 +16,7 @@ const SPARSE_PULLS: usize = 32;
 const MERGES: usize = 2;
 /// The guaranteed costs for each second. At its peak a drive takes 1,667 writes, and leads a third of
 /// them. If each is to another object, these are over four times as fast.
-const FETCH_RATE: u32 = 12_000 * cost_of(1);
+const FETCH_RATE: u32 = 11_000 * cost_of(1);
 const MERGE_RATE: u32 = 3200 * cost_of(1);
 const SCRUB_RATE: u32 = 3000 * cost_of(1);
 pub const SMALL_PIECE: u16 = 16;

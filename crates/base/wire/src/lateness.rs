@@ -29,9 +29,18 @@ pub struct LatenessReport {
     pub drives: Vec<(DriveId, Lateness)>,
     /// The groups whose copy on probation has caught up, and is being sent every write.
     pub keeping_up: Vec<GroupId>,
+    /// Those whose copy on probation has been silent, however briefly.
+    pub out_of_touch: Vec<GroupId>,
     /// Those of the shard's own drives that have just found that they were dropped while they ran. Each
     /// with how often that has happened within [`DROPS_COUNT_FOR`].
     pub dropped: Vec<(DriveId, u8)>,
+}
+
+impl LatenessReport {
+    pub fn empty(rack: RackId) -> Self {
+        let (drives, keeping_up, out_of_touch, dropped) = Default::default();
+        Self { rack, drives, keeping_up, out_of_touch, dropped }
+    }
 }
 
 /// How the copies on one drive have done.

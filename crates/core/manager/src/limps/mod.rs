@@ -7,7 +7,7 @@ mod evidence;
 mod flaps;
 mod series;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
@@ -42,6 +42,8 @@ pub struct Limps {
     findings: Vec<Finding>,
     /// When each group's copy on probation was last said to be keeping up.
     keeping_up: BTreeMap<GroupId, Time>,
+    /// The groups whose copy on probation has been silent in this round.
+    out_of_touch: BTreeSet<GroupId>,
     /// For those in the notices, and those that have lately been.
     probations: BTreeMap<Limper, Probation>,
 }
@@ -70,6 +72,7 @@ impl Limps {
         own.for_each(|&(drive, drops)| self.flaps.hear(now, drive, drops));
         let known = report.keeping_up.iter().filter(|id| map.groups.contains_key(id));
         self.keeping_up.extend(known.map(|&id| (id, now)));
+        self.out_of_touch.extend(&report.out_of_touch);
     }
 
     pub fn is_round_over(&self, now: Time) -> bool {
@@ -103,6 +106,7 @@ impl Limps {
                 probation.gravity = found.unwrap_or(probation.gravity);
             }
         }
+        self.out_of_touch.clear();
     }
 
     /// A drive that has no room to catch up in is behind for that reason, which is no limp.
@@ -115,7 +119,8 @@ impl Limps {
             |drive| map.groups_on(drive).filter(move |id| is_out(drive, &map.groups[id]));
         let groups: Vec<_> =
             map.drives_of(limper).filter(has_room).flat_map(on_probation).collect();
-        let behind = groups.iter().filter(|id| !self.keeping_up.contains_key(id)).count();
+        let is_behind = |id| !self.keeping_up.contains_key(id) || self.out_of_touch.contains(id);
+        let behind = groups.iter().filter(|&id| is_behind(id)).count();
         behind * ONE_BEHIND_IN <= groups.len()
     }
 

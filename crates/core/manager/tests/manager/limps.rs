@@ -26,10 +26,9 @@ fn report(world: &World, from: usize, timing: Timing) -> ToManager {
     let on_probation = world.groups().into_iter().filter(|group| group.on_probation.is_some());
     let keeping_up = on_probation.map(|group| group.id).filter(|_| !world.script.slow_catch_up);
     ToManager::Lateness(LatenessReport {
-        rack: RackId::named(&world.servers[from].rack),
         drives: drives.collect(),
         keeping_up: keeping_up.collect(),
-        dropped: Vec::new(),
+        ..LatenessReport::empty(RackId::named(&world.servers[from].rack))
     })
 }
 
@@ -507,10 +506,12 @@ fn a_limping_drive_is_offered_as_the_witness_of_last_resort() {
 /// The server numbered `from` says that these bays of the one numbered `of` have been dropped so often.
 fn report_drops(world: &mut World, (from, of): (usize, usize), bays: &[usize], drops: u8) {
     let dropped = bays.iter().map(|&bay| (world.servers[of].bays[bay].drive, drops)).collect();
-    let (rack, from) = (RackId::named(&world.servers[from].rack), world.servers[from].id);
-    let report = LatenessReport { rack, drives: Vec::new(), keeping_up: Vec::new(), dropped };
-    (0..3)
-        .for_each(|it| world.tell(it, Endpoint::Shard(from), ToManager::Lateness(report.clone())));
+    tell_all(world, from, LatenessReport { dropped, ..LatenessReport::empty(RackId(0)) });
+}
+
+fn tell_all(world: &mut World, from: usize, report: LatenessReport) {
+    let from = Endpoint::Shard(world.servers[from].id);
+    (0..3).for_each(|manager| world.tell(manager, from, ToManager::Lateness(report.clone())));
 }
 
 #[test]
@@ -523,11 +524,17 @@ fn whatever_flaps_is_named_and_kept_out_until_it_is_steady() {
         run(&mut world, 3, &all_well);
         assert_eq!(blamed(&mut world), []);
         report_drops(&mut world, (0, 0), bays, 4);
-        world.script.slow_catch_up = true;
-        run(&mut world, 40, &all_well);
+        for _ in 0..6 {
+            run(&mut world, 8, &all_well);
+            let out_of_touch = world.groups().iter().map(|it| it.id).collect();
+            tell_all(
+                &mut world,
+                1,
+                LatenessReport { out_of_touch, ..LatenessReport::empty(RackId(0)) },
+            );
+        }
         assert_eq!(blamed(&mut world), [(kind, name.into())]);
         assert_says(&world.status(0), "flapping: it dropped out 4 times in ten minutes. No write");
-        world.script.slow_catch_up = false;
         run(&mut world, 25, &all_well);
         assert_eq!(blamed(&mut world), []);
     }

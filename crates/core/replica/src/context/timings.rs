@@ -25,6 +25,7 @@ pub struct Timings {
     drives: FxHashMap<DriveId, Lateness>,
     grave_spells: FxHashMap<DriveId, Spell>,
     keeping_up: BTreeSet<GroupId>,
+    out_of_touch: BTreeSet<GroupId>,
     /// When each drive last held a group up for long enough to be dropped.
     overdue: FxHashMap<DriveId, Time>,
     /// Of the shard's own drives, one for each fault.
@@ -114,17 +115,24 @@ impl Timings {
         }
     }
 
+    pub fn note_out_of_touch(&mut self, group: GroupId) {
+        self.out_of_touch.insert(group);
+    }
+
     pub fn note_keeping_up(&mut self, group: GroupId) {
         self.keeping_up.insert(group);
     }
 
     /// `None` if there is nothing to say.
     pub fn take_report(&mut self, rack: RackId) -> Option<LatenessReport> {
-        let drives: Vec<_> = self.drives.drain().collect();
-        let keeping_up: Vec<_> = take(&mut self.keeping_up).into_iter().collect();
-        let dropped = take(&mut self.dropped);
-        let is_empty = drives.is_empty() && keeping_up.is_empty() && dropped.is_empty();
-        (!is_empty).then_some(LatenessReport { rack, drives, keeping_up, dropped })
+        let report = LatenessReport {
+            rack,
+            drives: self.drives.drain().collect(),
+            keeping_up: take(&mut self.keeping_up).into_iter().collect(),
+            out_of_touch: take(&mut self.out_of_touch).into_iter().collect(),
+            dropped: take(&mut self.dropped),
+        };
+        (report != LatenessReport::empty(rack)).then_some(report)
     }
 }
 

@@ -32,6 +32,8 @@ DIR, ADDRESS = Path("/tmp/holdfast-golden"), "127.0.51.1"
 NBD_PORT = 10809
 AWAY = "server1"
 FOR_EVER = "365000d"
+A_LIFETIME = "36500d"
+BACKED_UP = ["tenant@full", "tenant@increment"]
 MIB = 1 << 20
 LEFT_OUT = ["./logs/*", "./run/*", "./etcd/*/member", "./host/host.so", "./host/*.sh", "*.sock", "*.vblk", "*.counters"]
 
@@ -43,6 +45,7 @@ class Cluster:
         self.program = program
         self.models: dict[str, Model] = {}
         self.guests: list[dict[str, Any]] = []
+        self.put_away: list[dict[str, Any]] = []
         self.connected: list[Disk] = []
 
     def run(self, arguments: str, *more: str) -> str:
@@ -70,9 +73,13 @@ class Cluster:
         self.run(f"volume create {name} --size {mib}M {options}")
         self.models[name] = Model(mib * MIB // BLOCK)
 
-    def snapshot(self, name: str) -> None:
-        self.run(f"snapshot create {name}")
-        self.models[name] = self.models[name.split("@")[0]].copy()
+    def snapshot(self, *names: str) -> None:
+        self.run("snapshot create", *names)
+        self.models.update({name: self.models[name.split("@")[0]].copy() for name in names})
+
+    def bring_back(self, name: str, command: str, model: Model) -> None:
+        """The volume can be read only after the command."""
+        self.put_away.append({"name": name, "command": command, "runs": model.runs()})
 
     def clone(self, snapshot: str, name: str) -> None:
         self.run(f"volume clone {snapshot} {name}")
@@ -186,9 +193,46 @@ def store_layers(cluster: Cluster) -> None:
     cluster.run("volume uri db@first")
 
 
+def store_tenants(cluster: Cluster) -> None:
+    """A project, its trash, schedules, a named attachment and backups. None of it expires."""
+    cluster.run(f"project create acme --quota 1G --max-volumes 9 --max-snapshots 99 --keep-trash {A_LIFETIME}")
+    cluster.create("tenant", 4, "--project acme --label tier=gold --serial S-1 --iops 9000")
+    cluster.run("volume limit tenant --burst-iops 20000 --burst-for 30s")
+    cluster.create("tenant-log", 4, "--project acme")
+    cluster.create("trashed", 4, "--project acme")
+    for start, name in enumerate(BACKED_UP):
+        with cluster.tool("tenant") as disk:
+            disk.scatter(name, 5 * start)
+        cluster.snapshot(name)
+        cluster.run(f"backup create {name} --to file://{DIR}/backups")
+    cluster.snapshot("tenant@joint", "tenant-log@joint")
+    for name in ["tenant-log", "trashed"]:
+        with cluster.tool(name) as disk:
+            disk.scatter(name, 1)
+    cluster.run("snapshot rollback tenant-log@joint")
+    cluster.models["tenant-log"] = cluster.models["tenant-log@joint"].copy()
+    cluster.run("volume delete trashed")
+    cluster.bring_back("trashed", "volume undelete trashed", cluster.models.pop("trashed"))
+    for number, name in enumerate(BACKED_UP):
+        restore = f"backup restore {name} restored-{number} --from file://{DIR}/backups"
+        cluster.bring_back(f"restored-{number}", restore, cluster.models[name])
+    cluster.create("scheduled", 1)
+    for kind in ["snapshot", "backup"]:
+        cluster.run(f"{kind} schedule scheduled --every {A_LIFETIME} --keep 3")
+
+    cluster.create("named", 4, "--project acme")
+    with cluster.tool("named") as disk:
+        disk.scatter("named", 0)
+    cluster.run("volume detach named")
+    cluster.run("volume attach named --holder vm-1")
+    attachment = cluster.ask("volume show named")["attachments"][0]["id"]
+    cluster.bring_back("named", f"volume release {attachment}", cluster.models.pop("named"))
+
+
 def store_credentials(cluster: Cluster) -> None:
     cluster.run(f"credential rotate --all --valid-for {FOR_EVER}")
-    for holder in ["admin former", "read-only monitor", "nbd-client backup --volume db"]:
+    confined = ["nbd-client backup --volume db", "project acme", "backup nightly --volume tenant"]
+    for holder in ["admin former", "read-only monitor", *confined]:
         cluster.run(f"credential issue {holder} --valid-for {FOR_EVER}")
     cluster.run("credential revoke admin-former")
 
@@ -234,11 +278,16 @@ def describe(cluster: Cluster) -> dict[str, Any]:
     def pick(listing: str, *keys: str) -> list[dict[str, Any]]:
         return [{key: entry[key] for key in keys} for entry in cluster.ask(listing)]
 
+    # Any schedule takes another snapshot some day.
+    of_snapshots = [f"snapshot list {name}" for name in cluster.models if "@" not in name and name != "scheduled"]
+    of_tenants = ["project", "labels", "serial", "schedules"]
     return {
         "volume list": pick(
-            "volume list", "name", "id", "size_bytes", "cache", "limits", "gateway", "snapshots", "parents"
+            "volume list", "name", "id", "size_bytes", "cache", "limits", "gateway", "parents", *of_tenants
         ),
-        "snapshot list": pick("snapshot list", "volume", "name", "size_bytes", "unix_time", "clones"),
+        "project list": pick("project list", "name", "id", "quota", "trash_seconds"),
+        "trash list": pick("trash list", "name", "id", "project", "size_bytes", "deleted_at", "kept_until"),
+        **{it: pick(it, "volume", "name", "size_bytes", "unix_time", "clones") for it in of_snapshots},
         "credential list": pick("credential list", "identity", "serial", "expires", "volumes", "revoked"),
     }
 
@@ -279,7 +328,9 @@ def cut_under_load(cluster: Cluster, writers: dict[str, Disk]) -> None:
 
 
 def fill(cluster: Cluster) -> dict[str, Any]:
+    cluster.run("project set default --keep-trash 0s")
     store_layers(cluster)
+    store_tenants(cluster)
     store_credentials(cluster)
     writers = start_guests(cluster)
     cluster.run("scrub --wait")
@@ -296,7 +347,8 @@ def fill(cluster: Cluster) -> dict[str, Any]:
     listings = describe(cluster)
     cut_under_load(cluster, writers)
     disks = {name: model.runs() for name, model in cluster.models.items()}
-    return {"folder": str(DIR), "away": AWAY, "listings": listings, "guests": cluster.guests, "disks": disks}
+    stored = {"listings": listings, "guests": cluster.guests, "disks": disks, "put_away": cluster.put_away}
+    return {"folder": str(DIR), "away": AWAY, **stored}
 
 
 def save_etcd(cluster: Cluster) -> None:

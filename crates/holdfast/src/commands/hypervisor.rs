@@ -7,29 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use holdfast_hypervisor::{Connection, Disk, Format, Image};
-use holdfast_manager::api::{NewVolume, SnapshotName};
+use holdfast_hypervisor::{Connection, Disk, Format};
+use holdfast_manager::api::SnapshotName;
 use holdfast_map::{AttachmentId, VolumeSpec};
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Guest};
 
 use super::images;
-use super::project::Owner;
 use crate::listing::{print_json, print_table};
-use crate::units::format_size;
 
 #[derive(Subcommand)]
 pub enum Action {
-    /// Make a volume from an image file. It gets its name once it is complete, and is left detached. Zeros take no space.
-    Import {
-        file: PathBuf,
-        name: String,
-        #[command(flatten)]
-        owner: Owner,
-        /// [default: by the file's extension, .raw or .qcow2]
-        #[arg(long, value_enum)]
-        format: Option<FormatName>,
-    },
+    /// Make a volume from an image file, an NBD export or a pipe. It gets its name once it is complete, and is left
+    /// detached. Zeros take no space. Repeat an import from NBD or a pipe to resume it.
+    Import(super::import::Import),
     /// Copy a snapshot, or a volume that no guest is using, to a new sparse image file.
     Export {
         #[arg(value_name = "VOLUME[@NAME]")]
@@ -124,13 +115,7 @@ impl Action {
             Ok(Disk { connection, target, read_only, serial, is_named })
         };
         match self {
-            Self::Import { file, name, owner, format } => {
-                let image = Image::open(&file, choose(format, &file)?)?;
-                let new = NewVolume { name: name.clone(), ..owner.into() };
-                let volume = images::import(client, &image, new, timeout)?;
-                eprintln!("Imported {name} ({})", format_size(volume.size_bytes));
-                if json { print_json(&volume) } else { Ok(()) }
-            }
+            Self::Import(import) => import.run(client, timeout, json),
             Self::Export { name, file, format } => {
                 let format = choose(format, &file)?;
                 images::export(client, &name, (&file, format), timeout)?;
@@ -153,7 +138,7 @@ pub fn uri(client: &Client, name: &str, timeout: Duration) -> Result<Uri> {
     Ok(uri.parse()?)
 }
 
-fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {
+pub fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {
     ensure!(
         file != Path::new("-"),
         "an image must be a file, and cannot go through a pipe. For a file named -, write ./-"

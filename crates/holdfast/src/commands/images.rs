@@ -66,7 +66,7 @@ pub fn create_filled(
 }
 
 /// Leaves the volume detached.
-fn fill(
+pub fn fill(
     client: &Client,
     name: &str,
     timeout: Duration,
@@ -132,7 +132,7 @@ pub fn export(
     copied
 }
 
-fn progress_bar() -> Result<impl FnMut(f64)> {
+pub fn progress_bar() -> Result<impl FnMut(f64)> {
     let style = ProgressStyle::with_template("copying {wide_bar} {percent}%, {eta} left")?;
     let bar = ProgressBar::new(100).with_style(style).with_finish(ProgressFinish::AndClear);
     Ok(move |percent| bar.set_position(percent as u64))

@@ -10,6 +10,7 @@ mod gateways;
 mod host_id;
 mod hypervisor;
 mod images;
+mod import;
 mod init;
 mod libvirt_hook;
 mod local;

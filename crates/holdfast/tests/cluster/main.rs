@@ -20,6 +20,7 @@ mod growth;
 mod guests;
 mod hung_drive;
 mod images;
+mod imports;
 mod in_use;
 mod joint_snapshots;
 mod libvirt;

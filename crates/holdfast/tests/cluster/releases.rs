@@ -25,6 +25,16 @@ struct Manifest {
     listings: BTreeMap<String, Vec<Map<String, Value>>>,
     guests: Vec<Guest>,
     disks: BTreeMap<String, Vec<Run>>,
+    #[serde(default)]
+    put_away: Vec<PutAway>,
+}
+
+/// A volume that can be read only after a command, such as one in the trash or in a backup.
+#[derive(Deserialize)]
+struct PutAway {
+    name: String,
+    command: String,
+    runs: Vec<Run>,
 }
 
 /// Neighbouring blocks, and the tags that they may hold.
@@ -210,6 +220,14 @@ impl Release {
         self.cluster.start(&self.cluster.names(is_lit)?)?;
         self.await_service()?;
         ensure!(self.read_everything()? == found, "a block has changed since it was read");
+
+        for PutAway { name, command, runs } in std::mem::take(&mut self.manifest.put_away) {
+            ensure!(self.open(&name).is_err(), "{name} can be opened before `{command}`");
+            let folder = self.cluster.dir().to_string_lossy();
+            self.cluster.run(&command.replace(&self.manifest.folder, &folder))?;
+            self.manifest.disks.insert(name.clone(), runs);
+            self.read(&name, &mut self.open(&name)?)?;
+        }
 
         let data = noise(1, MIB);
         for name in self.manifest.disks.keys().filter(|name| !name.contains('@')) {

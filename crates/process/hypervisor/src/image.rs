@@ -21,6 +21,7 @@ use signal_hook::iterator::Signals;
 use crate::qcow2;
 
 const NO_QEMU_IMG: &str = "cannot run qemu-img; on Debian, install qemu-utils";
+const NO_QEMU_NBD: &str = "cannot run qemu-nbd; on Debian, install qemu-utils";
 /// Of `qemu-img check`, for clusters that only waste space, as after a crash.
 const ONLY_LEAKS: i32 = 3;
 
@@ -101,15 +102,31 @@ impl Image {
         let mut command = convert(self.format, Format::Raw);
         command.args(["-n", "--target-is-zero", "-W", "-t", "writeback"]);
         follow(command.arg(&self.path).arg(volume.to_string()), progress)?;
+        self.check_unchanged()?;
+        // qemu-img does not report a failure of its last flush. Ours covers every connection.
+        let mut client = Client::connect(volume)?;
+        client.flush()?;
+        client.disconnect();
+        Ok(())
+    }
+
+    /// Has `qemu-nbd` serve it to one client. That ends when the client hangs up.
+    pub(crate) fn serve(&self) -> Result<Client> {
+        let folder = tempfile::tempdir()?;
+        let socket = folder.path().join("image.sock");
+        let mut command = Command::new("qemu-nbd");
+        command.args(["--fork", "--read-only", "-f", self.format.name(), "--socket"]);
+        let started = command.arg(&socket).arg(&self.path).status();
+        ensure!(started.context(NO_QEMU_NBD)?.success(), "cannot read {}", self.path.display());
+        Ok(Client::connect(&format!("nbd+unix:///?socket={}", socket.display()).parse()?)?)
+    }
+
+    pub(crate) fn check_unchanged(&self) -> Result<()> {
         ensure!(
             Stamp::of(&self.path)? == self.stamp,
             "{} changed while it was being read. Wait for whatever is writing it, and try again",
             self.path.display()
         );
-        // qemu-img does not report a failure of its last flush. Ours covers every connection.
-        let mut client = Client::connect(volume)?;
-        client.flush()?;
-        client.disconnect();
         Ok(())
     }
 }

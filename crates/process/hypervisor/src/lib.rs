@@ -2,13 +2,18 @@
 //!
 //! Invariant: it knows a volume only by its NBD URI. `docs/operating/hypervisors.md` explains the settings.
 
+mod apply;
 mod disk;
 mod domain;
 mod image;
 mod monitor;
 mod qcow2;
+mod remote;
+mod source;
 
+pub use apply::{Applied, apply};
 pub use disk::{Connection, Disk};
 pub use domain::{SocketDisk, socket_disks};
 pub use image::{Format, Image, export};
 pub use monitor::{Monitor, RunningDisk};
+pub use source::Source;

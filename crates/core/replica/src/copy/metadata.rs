@@ -250,6 +250,7 @@ mod tests {
     use holdfast_block::{BlockSet, LayerId, ObjectKey};
     use holdfast_golden::{fixed, values};
     use holdfast_map::{Claim, KnownVersions, Route};
+    use holdfast_wire::control::{Medium, PostedDeletes};
     use holdfast_wire::peer::Holder;
 
     use super::*;
@@ -291,6 +292,6 @@ mod tests {
         values::<(ObjectKey, BlockSet)>("copy-disagreement");
         values::<Fence>("copy-fence");
         values::<Route>("copy-route");
-        values::<KnownVersions>("copy-map-versions");
+        values::<(KnownVersions, Since<2, (PostedDeletes, Medium)>)>("copy-map-versions");
     }
 }

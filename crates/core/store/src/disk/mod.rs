@@ -81,6 +81,7 @@ mod tests {
     fn golden_bytes() {
         values::<record::Record>("drive-journal-record");
         values::<node::Child>("drive-child");
-        values::<(node::Tree, Option<node::NodeRef>)>("drive-roots");
+        type Added = holdfast_format::Since<2, (Option<crate::Owner>, Option<u64>)>;
+        values::<(node::Tree, Option<node::NodeRef>, Added)>("drive-roots");
     }
 }

@@ -1,0 +1,207 @@
+//! `holdfast volume import`.
+//!
+//! Invariant: no guest is given a volume that holds part of an image. A new volume has another name until it is
+//! complete. An existing one is held by a named attachment, which only a complete import gives back.
+
+use std::fs::File;
+use std::io::IsTerminal;
+use std::os::unix::fs::FileTypeExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use holdfast_block::BLOCK_BYTES;
+use holdfast_hypervisor::{Applied, Image, Source};
+use holdfast_manager::api::{
+    Attach, AttachmentInfo, AttachmentState, NewVolume, VolumeInfo, import_name,
+};
+use holdfast_map::AttachmentId;
+use holdfast_nbd::client as nbd;
+use holdfast_runtime::client::{Client, Deletion};
+
+use super::hypervisor::{FormatName, choose};
+use super::images::{self, if_found};
+use super::project::Owner;
+use crate::listing::print_json;
+use crate::units::{format_size, parse_size};
+
+/// How the name begins under which an import holds an existing volume.
+const HOLDER: &str = "unfinished-import/";
+const REPORTS_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Import {
+    /// A file, an NBD URI such as nbd://HOST:PORT/EXPORT, or - for raw bytes on standard input.
+    source: PathBuf,
+    name: String,
+    #[command(flatten)]
+    owner: Owner,
+    /// Of a file. [default: by its extension, .raw or .qcow2]
+    #[arg(long, value_enum)]
+    format: Option<FormatName>,
+    /// The exact length of a pipe, without which one that broke would pass for a whole image.
+    #[arg(long, value_parser = parse_size)]
+    size: Option<u64>,
+    /// Replace the contents of the existing volume NAME, which must be of the same size and not in use. Only
+    /// blocks that differ are written, and its snapshots stay. Nothing can attach it until an import has succeeded.
+    #[arg(long, conflicts_with_all = ["project", "labels", "serial"])]
+    overwrite: bool,
+}
+
+enum Input {
+    File(Image),
+    Stream(Source),
+}
+
+impl Import {
+    pub fn run(self, client: &Client, timeout: Duration, json: bool) -> Result<()> {
+        let (input, name) = (self.open()?, &self.name);
+        let new = NewVolume { name: name.clone(), ..self.owner.into() };
+        let volume = match (input, self.overwrite) {
+            (Input::File(image), false) => images::import(client, &image, new, timeout),
+            (Input::Stream(source), false) => create(client, source, new, timeout),
+            (Input::File(image), true) => overwrite(client, image.into(), name, timeout),
+            (Input::Stream(source), true) => overwrite(client, source, name, timeout),
+        }?;
+        eprintln!("Imported {name} ({})", format_size(volume.size_bytes));
+        if json { print_json(&volume) } else { Ok(()) }
+    }
+
+    fn open(&self) -> Result<Input> {
+        let Self { source, format, size, .. } = self;
+        let (text, kind) = (source.to_string_lossy(), source.metadata().map(|it| it.file_type()));
+        let is_pipe = text == "-" || kind.as_ref().is_ok_and(|it| it.is_fifo());
+        ensure!(
+            is_pipe || size.is_none(),
+            "--size is only for a pipe; {text} has a size of its own"
+        );
+        let is_uri = kind.is_err() && (text.contains("://") || text.starts_with("nbd:"));
+        if !is_pipe && !is_uri {
+            return Image::open(source, choose(*format, source)?).map(Input::File);
+        }
+        ensure!(
+            !matches!(format, Some(FormatName::Qcow2)),
+            "only a file can be qcow2. Save it as one, or serve it with `qemu-nbd --read-only -f qcow2`"
+        );
+        if is_uri {
+            return Source::nbd(&text.trim().parse()?).map(Input::Stream);
+        }
+        let size = size.context("a pipe does not tell its length: give that as --size")?;
+        Ok(Input::Stream(if text == "-" {
+            ensure!(!std::io::stdin().is_terminal(), "nothing is piped to this command");
+            Source::pipe(std::io::stdin(), size)
+        } else {
+            Source::pipe(File::open(source).with_context(|| format!("cannot read {text}"))?, size)
+        }))
+    }
+}
+
+fn size_for(source: &Source) -> Result<u64> {
+    source
+        .size_bytes
+        .checked_next_multiple_of(BLOCK_BYTES as u64)
+        .context("no volume is that large")
+}
+
+/// What an earlier try has left is used, if it was made in the same way.
+fn create(
+    client: &Client,
+    source: Source,
+    new: NewVolume,
+    timeout: Duration,
+) -> Result<VolumeInfo> {
+    let (name, unfinished) = (&new.name.clone(), &import_name(&new.name)?);
+    if if_found(client.show(name))?.is_some() {
+        bail!("a volume named {name:?} already exists; choose another name, or give --overwrite");
+    }
+    let new = NewVolume { name: unfinished.clone(), size_bytes: size_for(&source)?, ..new };
+    let is_alike = |it: &VolumeInfo| {
+        (it.size_bytes, &it.labels) == (new.size_bytes, &new.labels)
+            && it.project == new.project.as_deref().unwrap_or("default")
+            && new.serial.as_ref().is_none_or(|serial| *serial == it.serial)
+    };
+    let volume = match if_found(client.show(unfinished))?.filter(is_alike) {
+        Some(volume) => volume,
+        None => {
+            if_found(client.delete(unfinished, Deletion::default(), timeout))
+                .with_context(|| format!("another import of {name} has not finished"))?;
+            client.create_volume(new)?
+        }
+    };
+    let own = client.about(&volume);
+    let filled = images::fill(&own, unfinished, timeout, |it| copy(source, &it.attachment));
+    filled.and_then(|()| Ok(client.rename(&volume, name)?)).with_context(|| {
+        format!("{name} is unfinished. Repeat the import to resume it, or delete {unfinished}")
+    })
+}
+
+fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> Result<VolumeInfo> {
+    let (volume, size) = (client.count_clients(name, timeout)?, size_for(&source)?);
+    let sizes = format!("the image takes {size} bytes, and {name} has {}", volume.size_bytes);
+    ensure!(
+        size >= volume.size_bytes,
+        "{sizes}. A volume cannot shrink, so import it as a new one"
+    );
+    ensure!(
+        size == volume.size_bytes,
+        "{sizes}. If it is the right one, first run `holdfast volume resize {name} --size {size}`"
+    );
+    let client = client.about(&volume);
+    let own = hold(&client, &volume, timeout)?;
+    let finish = |()| {
+        let was = client.release(own.id.parse()?, false, timeout)?;
+        let was_held = was.is_some_and(|it| it.state == AttachmentState::Active);
+        ensure!(was_held, "it was taken from this import meanwhile");
+        Ok(())
+    };
+    copy(source, &own).and_then(finish).with_context(|| {
+        format!(
+            "{name} may hold part of the image, so nothing can attach it. Repeat the import to resume it. To give \
+             up, run `holdfast volume release {}`, and roll back to a snapshot",
+            own.id
+        )
+    })?;
+    Ok(client.show(name)?)
+}
+
+/// Each try has a name of its own, and takes the volume straight from the last. So it is never free between
+/// two tries, and one that was only slow can write no more.
+fn hold(client: &Client, volume: &VolumeInfo, timeout: Duration) -> Result<AttachmentInfo> {
+    let is_an_imports =
+        |it: &&AttachmentInfo| it.holder.as_ref().is_some_and(|it| it.starts_with(HOLDER));
+    let last_try = volume.attachments.first().filter(is_an_imports);
+    if last_try.is_some() {
+        // Its gateway may not yet have reported that it has hung up.
+        if volume.clients > 0 {
+            std::thread::sleep(REPORTS_WITHIN);
+        }
+        let now = client.count_clients(&volume.name, timeout)?;
+        let has_stopped =
+            now.clients == 0 && now.generation == volume.generation && now.gateway.is_some();
+        ensure!(
+            has_stopped,
+            "{} is in use by another import; wait for it, or stop it",
+            volume.name
+        );
+    } else if volume.gateway.is_some() {
+        client.detach(&volume.name, false, timeout)?;
+    }
+    let holder = Some(format!("{HOLDER}{}", humantime::format_rfc3339_nanos(SystemTime::now())));
+    let how = Attach { holder, force: last_try.is_some(), ..Attach::default() };
+    let own = client.attach_guest(&volume.name, how, timeout)?.attachment;
+    if let Some(last_try) = last_try {
+        client.release(last_try.id.parse()?, true, timeout)?;
+    }
+    Ok(own)
+}
+
+fn copy(source: Source, own: &AttachmentInfo) -> Result<()> {
+    let alone = own.uri.replacen(&own.id, &[&own.id, AttachmentId::ALONE].concat(), 1);
+    let volume = nbd::Client::connect(&alone.parse()?).with_context(|| {
+        format!("cannot open it on gateway {}, which must be this machine's", own.gateway)
+    })?;
+    let Applied { written_bytes, zeroed_bytes } =
+        holdfast_hypervisor::apply(source, volume, images::progress_bar()?)?;
+    eprintln!("Wrote {} and zeroed {}", format_size(written_bytes), format_size(zeroed_bytes));
+    Ok(())
+}

@@ -13,5 +13,14 @@ so nobody on the path can lower it. Only this design was built, and nothing was 
 - *Finishing without processes that are down.* A server that missed the upgrade would be refused on its return, just when its copies might be
   needed. It must be started or removed first.
 
-**Not done.** Servers and gateways are not told the active release, and write at a constant. The simulator does not mix releases. The rules
-have been tested only in the managers' tests and the wire's, against a release 3 with release 2's shapes, and never with two real builds.
+**Telling the writers.** The active release rides in `VersionVector`, which every enrolment, order, lease and grant already carries. It is not
+stored on drives. A row for it would not have sufficed: a route with a new field can come from a peer before any manager's order does. So a writer
+takes the earliest release, from the one it knows, that can express the value. A restarted server then needs no memory of the upgrade.
+
+**What a second look at the rule found.**
+
+- A finish that times out is an intent, which takes effect whenever the drives save it. Status showed the old release meanwhile, which invited a
+  rollback after which every manager would stop. It now shows the new one.
+- Each transaction's writer record, and all of a rebuilt map, were encoded at release 2. A rebuild would have panicked on the first record that needs a later one.
+- The release could rise only by one. A new cluster begins at 2 whatever its build, so a later one would have needed several finishes.
+- A process can be rolled back between the check and the commit. It is then refused, and loses nothing. That stays.

@@ -196,8 +196,10 @@ fn hold(client: &Client, volume: &VolumeInfo, timeout: Duration) -> Result<Attac
 }
 
 fn copy(source: Source, own: &AttachmentInfo) -> Result<()> {
-    let alone = own.uri.replacen(&own.id, &[&own.id, AttachmentId::ALONE].concat(), 1);
-    let volume = nbd::Client::connect(&alone.parse()?).with_context(|| {
+    // Two imports can share an unnamed attachment. A named one is this import's alone.
+    let alone = if own.holder.is_none() { AttachmentId::ALONE } else { "" };
+    let uri = own.uri.replacen(&own.id, &[&own.id, alone].concat(), 1);
+    let volume = nbd::Client::connect(&uri.parse()?).with_context(|| {
         format!("cannot open it on gateway {}, which must be this machine's", own.gateway)
     })?;
     let Applied { written_bytes, zeroed_bytes } =

@@ -55,11 +55,22 @@ At the first row's rate, about 0.5 to 5 groups then wait, until the dead drives 
 
 ## What is left
 
-A drive that silently loses the whole journal block has lied, and has no doubt. On the ring's first lap, so has one whose block turns to zeros. With rot on a second drive and a late third, the write is still lost.
+A drive that silently loses the whole journal block has lied, and has no doubt. With rot on a second drive and a late third, the write is still lost.
 `trust-survivor` in that last wait takes back all the third's unsettled writes, even intact ones. Keeping those up to the first damaged one would be better. It matters only if the last writes have rotted on all three drives.
 The models have no torn writes, so they do not check this rule.
 
 **Tests.** The stories `last-write-rots-on-two-and-the-third-is-late` and `last-record-rots-on-two-and-the-third-is-late`, the simulator's `story/doubts.rs`, the replica's `copy/doubt/tests.rs` and the store's `dropped.rs`.
+
+## Zeros on the first lap
+
+At first a format left the ring as zeros, so zeros were legitimate until it had gone round once. A last record that turned to zeros on two young drives then
+gave older data with no error. A format now writes fillers to the whole ring, and recovery has no exception.
+
+Filling only a stretch ahead of the journal's end would have saved up to 1 GiB of writes in a format. But the commit path would have had to wait for that stretch
+to be durable, which is another state and another barrier. The whole ring is 1/64 of a small drive: 3.5 GiB for the 3,600 drives of `holdfast-lab fleet`, if none would have been written anyway.
+
+A young drive of release 1 cannot say whether its zeros hide a write, so it doubts all its groups once. If a counted drive does not come back from that upgrade, its groups wait until it is drained.
+`a_last_record_that_turns_to_zeros_on_two_copies_is_awaited_from_the_third` fails without the change.
 
 ## A second look
 

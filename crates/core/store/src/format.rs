@@ -3,6 +3,7 @@
 //!
 //! A cut can turn any block being written into garbage, which looks like somebody else's data. So
 //! superblocks are written only behind a durable [`mark`], and no store opens until that is gone.
+//! The ring gets its [`Fillers`] last. If a cut interrupts that, the first recovery finishes it.
 
 use std::collections::VecDeque;
 
@@ -10,9 +11,10 @@ use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
 
-use crate::disk::layout::{Layout, Tuning};
+use crate::disk::layout::{LONGEST_RING, Layout, Tuning};
 use crate::disk::superblock::{MARK_ADDRESS, Superblock, mark};
 use crate::io::{Io, Purpose};
+use crate::journal::Fillers;
 use crate::{Identity, OpenError, Owner};
 
 /// Writes an empty store, with a layout that suits the drive's size (from 4 MiB to 256 TiB).
@@ -20,6 +22,7 @@ pub struct Format {
     io: Io,
     /// Sets of blocks still to be written. Each is made durable before the next.
     steps: VecDeque<Vec<(u64, [u8; BLOCK_BYTES])>>,
+    fillers: Fillers,
     is_flushed: bool,
     outcome: Option<Result<(), OpenError>>,
 }
@@ -65,7 +68,16 @@ impl Format {
             vec![(MARK_ADDRESS, [0; BLOCK_BYTES])],
             vec![first],
         ];
-        Ok(Self { io: Io::default(), steps: steps.into(), is_flushed: true, outcome: Some(Ok(())) })
+        // A longer ring is a test's way to reach high addresses, and never goes round.
+        let ring = superblock.layout.journal.take(LONGEST_RING as usize);
+        let fillers = Fillers::new(&superblock.identity, ring);
+        Ok(Self {
+            io: Io::default(),
+            steps: steps.into(),
+            fillers,
+            is_flushed: true,
+            outcome: Some(Ok(())),
+        })
     }
 
     /// For a drive that is [`OpenError::HalfFormatted`]. Its mark is not written again, since a cut
@@ -76,11 +88,14 @@ impl Format {
     }
 
     pub fn poll_io(&mut self) -> Option<Request> {
-        if self.io.is_idle() {
+        if self.io.is_idle() && matches!(self.outcome, Some(Ok(()))) {
             if !std::mem::replace(&mut self.is_flushed, true) {
                 self.io.barrier();
             } else if let Some(blocks) = self.steps.pop_front() {
                 self.io.write_blocks(Purpose::WritePages, 0, &blocks);
+                self.is_flushed = false;
+            } else if !self.fillers.are_sent() {
+                self.fillers.send_some(&mut self.io);
                 self.is_flushed = false;
             }
         }
@@ -90,13 +105,13 @@ impl Format {
     pub fn handle_completion(&mut self, completion: Completion) {
         if let Err(failure) = self.io.finish(completion) {
             self.outcome = Some(Err(failure.into()));
-            self.steps.clear();
         }
     }
 
     /// `Some` once, when no I/O is in flight.
     pub fn poll_done(&mut self) -> Option<Result<(), OpenError>> {
-        self.outcome.take_if(|_| self.steps.is_empty() && self.is_flushed && self.io.is_idle())
+        let is_written = self.steps.is_empty() && self.fillers.are_sent() && self.is_flushed;
+        self.outcome.take_if(|outcome| (is_written || outcome.is_err()) && self.io.is_idle())
     }
 }
 

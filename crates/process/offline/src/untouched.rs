@@ -4,13 +4,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 
 use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_drive::{Buffer, Completion, Drive, Operation, Request, SyncMethod};
 
 pub struct Untouched<'a> {
     drive: &'a mut dyn Drive,
-    written: BTreeMap<u64, Box<[u8; BLOCK_BYTES]>>,
+    /// Neighbours that are alike share their memory, since a recovery may write 1 GiB of fillers.
+    written: BTreeMap<u64, Arc<[u8; BLOCK_BYTES]>>,
     /// The first block of each read in flight, by tag.
     reads: BTreeMap<u64, u64>,
     completions: VecDeque<Completion>,
@@ -43,7 +45,8 @@ impl Drive for Untouched<'_> {
                 return self.drive.submit(now, Request { tag, operation });
             }
             Operation::Write { block, buffer, .. } => {
-                let blocks = (0..buffer.blocks()).map(|n| Box::new(*buffer.block(n)));
+                let runs = buffer.as_chunks().0.chunk_by(|one, next| one == next);
+                let blocks = runs.flat_map(|run| std::iter::repeat_n(Arc::new(run[0]), run.len()));
                 self.written.extend((block..).zip(blocks));
                 buffer
             }

@@ -84,6 +84,9 @@ mod tests {
     use crate::world::Role;
     use crate::{Excuse, Profile};
 
+    /// Its journal block turns to zeros, in a ring so long that it is still on its first lap.
+    const ZEROS_SEED: u64 = 5;
+
     fn keeps_the_promises(plot: Plot<'static>) {
         keeps_the_promises_in(0..4, plot);
     }
@@ -91,7 +94,11 @@ mod tests {
     /// Even seeds rot the write's data, and odd ones its journal block.
     fn keeps_the_promises_in(seeds: impl IntoIterator<Item = u64>, plot: Plot<'static>) {
         for seed in seeds {
-            let mut world = World::new(Scenario::draw(seed, Some(Profile::SharedTails)), None);
+            let mut scenario = Scenario::draw(seed, Some(Profile::SharedTails));
+            if seed == ZEROS_SEED {
+                scenario.topology.drive_blocks = 1 << 19;
+            }
+            let mut world = World::new(scenario, None);
             world.boot().unwrap();
             world.write_everything();
             world.hatch(("directed", plot)).unwrap();
@@ -141,7 +148,8 @@ mod tests {
             for block in world.blocks_written_since(slot, &before) {
                 if store.layout().journal.contains(&block) == (world.scenario.seed % 2 == 1) {
                     let mut image = world.slots[slot].drive.image().clone();
-                    image.set_block(block, &[0xa5; BLOCK as usize]);
+                    let byte = if world.scenario.seed == ZEROS_SEED { 0 } else { 0xa5 };
+                    image.set_block(block, &[byte; BLOCK as usize]);
                     world.slots[slot].drive.restore(image);
                 }
             }
@@ -160,6 +168,14 @@ mod tests {
     #[test]
     fn a_last_write_that_rots_on_two_copies_is_awaited_from_the_third() {
         keeps_the_promises(|world, [a, b, c]| {
+            rot_the_last_write(world, [a, b], &[c])?;
+            await_return_of(world, &[c])
+        });
+    }
+
+    #[test]
+    fn a_last_record_that_turns_to_zeros_on_two_copies_is_awaited_from_the_third() {
+        keeps_the_promises_in([ZEROS_SEED], |world, [a, b, c]| {
             rot_the_last_write(world, [a, b], &[c])?;
             await_return_of(world, &[c])
         });

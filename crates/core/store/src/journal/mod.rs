@@ -6,12 +6,14 @@
 //! completed, and nothing beyond `written` is durable. A ring block is overwritten only after a durable checkpoint has passed it.
 
 mod barriers;
+mod fillers;
 mod unhurried;
 
 use std::collections::VecDeque;
 
 pub use barriers::{BarrierNumber, Barriers};
 use bytes::Bytes;
+pub use fillers::Fillers;
 use holdfast_block::Time;
 use holdfast_drive::{Buffer, SyncMethod};
 use rustc_hash::FxHashMap;

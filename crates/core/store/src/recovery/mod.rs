@@ -25,10 +25,9 @@ use tails::TailLoader;
 
 use crate::checkpoint::{UpkeepCursors, rewrite_page};
 use crate::compaction::Compactor;
-use crate::disk::journal_block::JournalBlock;
 use crate::disk::superblock::{End, Superblock};
 use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
-use crate::journal::Journal;
+use crate::journal::{Fillers, Journal};
 use crate::reader::Reader;
 use crate::store::State;
 use crate::tree::Pager;
@@ -38,8 +37,6 @@ use crate::{Label, OpenError, OpenOptions, Store};
 const READ_THROUGH_BLOCKS: u64 = 16;
 /// Sets of blocks in flight, so that the drive and the processor work at the same time.
 const READS_AHEAD: usize = 3;
-/// On a drive that has had another use, the whole ring may be garbled.
-const FILLED_AT_ONCE: usize = 2048;
 
 /// What a stage needs next.
 enum Need<T> {
@@ -73,8 +70,8 @@ struct Recovered {
     superblock: Superblock,
     last_piece: Vec<u8>,
     dropped: Dropped,
-    /// The addresses still to be filled. They are evidence until the superblock is durable.
-    garbled: Vec<u64>,
+    /// For the garbled blocks, which are evidence until the superblock is durable.
+    fillers: Fillers,
 }
 
 pub struct Recovery {
@@ -231,11 +228,8 @@ impl Recovery {
                 let unsent = (end == End::Front).then_some(End::Back);
                 Stage::Commit { recovered, unsent, is_flushed: false }
             }
-            Stage::Commit { mut recovered, .. } if !recovered.garbled.is_empty() => {
-                let rest = recovered.garbled.len().saturating_sub(FILLED_AT_ONCE);
-                let filler = JournalBlock::filler(&recovered.superblock.identity);
-                let fillers = recovered.garbled.drain(rest..).map(|it| (it, &filler));
-                self.io.write_blocks(Purpose::WriteJournal, 0, &Vec::from_iter(fillers));
+            Stage::Commit { mut recovered, .. } if !recovered.fillers.are_sent() => {
+                recovered.fillers.send_some(&mut self.io);
                 Stage::Commit { recovered, unsent: None, is_flushed: false }
             }
             Stage::Commit { recovered, .. } => {

@@ -9,12 +9,11 @@
 //! A power cut can leave a block that was being written unreadable as well as garbled, so the two
 //! are treated alike throughout.
 //!
-//! Beyond the journal's end the ring has whole blocks of other laps and sessions, or on its first lap zeros. Anything
-//! else is **garbled**, and may have been a durable frame. Each recovery writes fillers over such blocks.
+//! Beyond the journal's end the ring has whole blocks of other laps and sessions, or fillers. Anything else, zeros
+//! too, is **garbled**, and may have been a durable frame. Each recovery writes fillers over such blocks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::Buffer;
 
 use super::{Dropped, Loaded, Need, Recovered};
@@ -22,6 +21,7 @@ use crate::disk::journal_block::{JournalBlock, Piece};
 use crate::disk::record::{Action, Record};
 use crate::disk::superblock::{End, MAX_SESSIONS, Session, Superblock};
 use crate::io::{ATTEMPTS, Expect, Fetched, Io, Purpose, Want};
+use crate::journal::Fillers;
 use crate::{Failure, OpenError, OpenOptions, Opener};
 
 /// Read at a time. The scan ends after this many blocks that are blank or old, so a lost
@@ -209,8 +209,8 @@ impl Replay {
         superblock.sessions.push(Session { id, first: end });
         superblock.trim_journal(superblock.journal_start);
         let garbled = self.garbled.range(end..).map(|&it| superblock.layout.journal_address(it));
-        let garbled = garbled.collect();
-        Recovered { loaded, superblock, last_piece: self.last_piece, dropped, garbled }
+        let fillers = Fillers::new(&superblock.identity, garbled);
+        Recovered { loaded, superblock, last_piece: self.last_piece, dropped, fillers }
     }
 
     fn dropped(&self) -> Dropped {
@@ -244,9 +244,7 @@ impl Replay {
             bytes.and_then(|bytes| JournalBlock::decode(&self.superblock.identity, bytes));
         if let Some(block) = decoded {
             self.generation = self.generation.max(block.generation.min(1 << 61));
-        } else if sequence >= self.superblock.layout.tuning.journal_blocks
-            || bytes != Some(&[0; BLOCK_BYTES])
-        {
+        } else {
             self.garbled.insert(sequence);
             self.seen = sequence + 1;
         }

@@ -2,9 +2,10 @@
 
 use holdfast_block::{BLOCK_BYTES, GroupId};
 use holdfast_drive::sim::UNREADABLE;
+use holdfast_store::Tuning;
 
 use crate::model::Step;
-use crate::rig::Rig;
+use crate::rig::{Rig, SMALL};
 use crate::workload::{GROUP, object, write};
 
 const GARBAGE: [u8; BLOCK_BYTES] = [0xa5; BLOCK_BYTES];
@@ -35,13 +36,13 @@ fn dropped(rig: &mut Rig) -> [u64; 2] {
 #[test]
 fn a_damaged_last_frame_is_reported_and_an_unwritten_one_is_not() {
     let mut rig = Rig::small(1);
+    let before = rig.drive.image().clone();
     let [record, data] = start_commit(&mut rig);
-    for contents in [GARBAGE, UNREADABLE] {
+    for contents in [GARBAGE, UNREADABLE, ZEROS] {
         assert_eq!(dropped(&mut reopened(&rig, &[data], &contents)), [1, 0]);
         assert_eq!(dropped(&mut reopened(&rig, &[record], &contents)), [ANY, ANY]);
     }
-    assert_eq!(dropped(&mut reopened(&rig, &[data], &ZEROS)), [1, 0]);
-    assert_eq!(dropped(&mut reopened(&rig, &[record], &ZEROS)), [0, 0]);
+    assert_eq!(dropped(&mut reopened(&rig, &[record], before.block(record))), [0, 0]);
     assert_eq!(dropped(&mut reopened(&rig, &[], &ZEROS)), [0, 0]);
 }
 
@@ -56,6 +57,19 @@ fn after_the_rings_first_lap_zeros_are_damage() {
     let [record, _] = start_commit(&mut rig);
     assert_eq!(dropped(&mut reopened(&rig, &[record], before.block(record))), [0, 0]);
     assert_eq!(dropped(&mut reopened(&rig, &[record], &ZEROS)), [ANY, ANY]);
+}
+
+/// So it is on a young drive of release 1, and after a cut in a format.
+#[test]
+fn a_ring_of_zeros_is_doubted_once_and_filled_to_its_end() {
+    let tuning = Tuning { journal_blocks: 5000, ..Tuning::for_drive(SMALL) };
+    let mut rig = Rig::formatted(1, 300 * SMALL, tuning);
+    let ring = Vec::from_iter(rig.store().layout().journal.clone());
+    let has_zeros = |rig: &Rig| ring.iter().any(|&block| *rig.drive.image().block(block) == ZEROS);
+    assert!(!has_zeros(&rig));
+    let mut rig = reopened(&rig, &ring, &ZEROS);
+    assert_eq!(dropped(&mut rig), [ANY, ANY]);
+    assert!(!has_zeros(&rig));
 }
 
 /// The whole ring is garbled here, as on a drive that has had another use.

@@ -44,6 +44,7 @@ impl Format {
         tuning: Tuning,
     ) -> Result<Self, OpenError> {
         let mut superblock = Superblock {
+            release: Default::default(),
             identity,
             owner,
             layout: Layout::new(blocks, tuning)?,

@@ -164,7 +164,7 @@ impl Pace {
 
     /// The most blocks that one fetch may bring.
     fn piece(&self, now: Time) -> u16 {
-        if self.is_busy(now) { trial(1) as u16 } else { MAX_WRITE_BLOCKS }
+        if self.is_busy(now) { SMALL_PIECE } else { MAX_WRITE_BLOCKS }
     }
 
     /// If not, the group is woken when it is.
@@ -189,7 +189,7 @@ impl Pace {
         };
         gate.pay(now, cost);
         gate.batch =
-            Some(batch).filter(|it| it.objects < trial(0) && it.blocks < trial(1) as u32);
+            Some(batch).filter(|it| it.objects < BATCH_OBJECTS && it.blocks < SMALL_PIECE.into());
         gate.passages.push(Passage { holder, began: now, cost });
         slot
     }
@@ -251,12 +251,3 @@ impl Pace {
 
 #[cfg(test)]
 mod tests;
-
-/// For a trial: objects in a batch, blocks in a piece, objects in a page, and whether listings are paced.
-pub fn trial(which: usize) -> usize {
-    static VALUES: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-        let text = std::env::var("PACE").unwrap_or("8,16,64,1".into());
-        text.split(',').map(|it| it.parse().unwrap()).collect()
-    });
-    VALUES[which]
-}

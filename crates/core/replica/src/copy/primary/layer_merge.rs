@@ -204,7 +204,7 @@ impl LayerMerger {
                 Step::Copying(blocks) => {
                     let layer = self.merge.layers().lowest().expect("it has the layer being moved");
                     let object = ObjectKey { layer, ..self.pass.objects[0] };
-                    let piece = crate::context::trial(1);
+                    let piece = usize::from(SMALL_PIECE);
                     let mut data = (0..).zip(&*blocks).filter(|(_, it)| is_data(it));
                     let end = data.nth(piece).filter(|_| !is_short).map_or(blocks.len(), |it| it.0);
                     let mut later = blocks.split_off(end);
@@ -295,9 +295,9 @@ impl LayerMerger {
             return Some(self.read(cx, false));
         }
         if !self.pass.is_listed {
-            if crate::context::trial(3) == 1 { has_turn()?; }
-            if !is_short && crate::context::trial(3) == 1 {
-                cx.local.pace.charge(cx.shared.now, Work::Merge, (crate::context::trial(2) as u32 / 8).saturating_sub(3));
+            has_turn()?;
+            if !is_short {
+                cx.local.pace.charge(cx.shared.now, Work::Merge, BLOCKS_FOR_A_PAGE);
             }
             let (id, group) = (cx.shared.nonce(), cx.group());
             let after = self.pass.listed_through.or(before_volume(self.layer_task.volume));

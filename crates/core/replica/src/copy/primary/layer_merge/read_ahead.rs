@@ -32,8 +32,8 @@ impl ReadAhead {
 
     /// Beside one that is being read, it reads as many of the `next` as should fill a batch.
     pub fn start(&mut self, cx: &mut Context, next: impl Iterator<Item = ObjectKey>) {
-        let fitting = crate::context::trial(1) / std::mem::take(&mut self.most_blocks).max(1);
-        let count = fitting.min(crate::context::trial(0)).saturating_sub(1).min(self.small_in_a_row);
+        let fitting = usize::from(SMALL_PIECE) / std::mem::take(&mut self.most_blocks).max(1);
+        let count = fitting.min(BATCH_OBJECTS).saturating_sub(1).min(self.small_in_a_row);
         self.reads.clear();
         for object in next.take(count) {
             let (id, group) = (cx.shared.nonce(), cx.group());

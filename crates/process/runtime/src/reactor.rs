@@ -182,6 +182,19 @@ impl Reactor {
                             | Message::Peer(_)
                             | Message::Relay(_)
                     );
+                    match &message {
+                        Message::Hail { .. } => holdfast_block::trial::add(5, 1),
+                        Message::ToPrimary(it)
+                            if matches!(
+                                it.request,
+                                holdfast_wire::stream::Request::Check { .. }
+                            ) =>
+                        {
+                            holdfast_block::trial::add(6, 1)
+                        }
+                        _ => {}
+                    }
+                    holdfast_block::trial::add(7, 1);
                     node.handle_message(now, from, message);
                 }
                 Incoming::LinkDown(peer) => node.handle_link_down(now, peer),

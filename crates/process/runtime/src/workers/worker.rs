@@ -105,16 +105,19 @@ impl<L: EventLoop> Worker<L> {
 
     pub fn run(mut self) -> io::Result<Infallible> {
         let mut yield_at = Time(0);
+        holdfast_block::trial::enrol();
         loop {
             self.exchange_loops()?;
             let now = now();
-            let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
+            let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook))
+                && !holdfast_block::trial::on(2);
             if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
+                holdfast_block::trial::add(2, 1);
                 self.sleep(now)?;
             } else if self.look_at_all(now)? {
                 // The kernel often puts a thread that we have just woken on our own core.
                 yield_at = now;
-            } else if now >= yield_at {
+            } else if now >= yield_at && !holdfast_block::trial::on(3) {
                 thread::yield_now();
                 yield_at = now + YIELD_EVERY;
             }
@@ -224,11 +227,25 @@ impl<L: EventLoop> Worker<L> {
         (slot.outlook, slot.turn_began) = (outlook, began);
         let ended = now();
         slot.busy += ended - began;
+        let took = (ended - began).as_nanos() as u64;
+        use holdfast_block::trial::add;
+        add(0, took);
+        add(1, 1);
+        for (i, least) in [(8, 100), (9, 250), (10, 1000)] {
+            if took > least * 1000 {
+                add(i, took)
+            }
+        }
         if ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);
             slot.load = mem::take(&mut slot.busy).div_duration_f64(span);
-            self.pool.report(ended, slot.index, slot.load, self.seat.can_poll())?;
+            self.pool.report(
+                ended,
+                slot.index,
+                slot.load,
+                self.seat.can_poll() && !holdfast_block::trial::on(2),
+            )?;
         }
         Ok(())
     }

@@ -42,3 +42,16 @@ pub fn pop<T>(queue: &mut std::collections::VecDeque<T>) -> Option<T> {
     }
     queue.pop_front()
 }
+/// Counts its life if that is long.
+pub struct Long(usize, std::time::Instant);
+pub fn long(index: usize) -> Long {
+    Long(index, std::time::Instant::now())
+}
+impl Drop for Long {
+    fn drop(&mut self) {
+        let took = self.1.elapsed().as_nanos() as u64;
+        if took > 80_000 {
+            add(self.0, took);
+        }
+    }
+}

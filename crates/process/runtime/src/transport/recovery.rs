@@ -88,7 +88,8 @@ impl Transport {
         self.sweep_at = Some(self.sweep_at.map_or(due, |at| at.min(due)));
     }
 
-    pub(super) fn sweep(&mut self, now: Time) {
+    pub fn sweep(&mut self, now: Time) {
+        let _long = holdfast_block::trial::long(14);
         if self.sweep_at.take_if(|at| *at <= now).is_none() {
             return;
         }

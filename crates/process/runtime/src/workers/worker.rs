@@ -220,6 +220,7 @@ impl<L: EventLoop> Worker<L> {
             return Ok(());
         };
         let reactor = slot.event_loop.reactor();
+        reactor.sweep(heard_at);
         if reactor.take_sign_of_load() || has_work {
             self.seat.end_wait(began);
         }

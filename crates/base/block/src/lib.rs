@@ -9,7 +9,6 @@ mod layers;
 mod object;
 mod padding;
 mod time;
-pub mod trial;
 mod version;
 mod volume_id;
 

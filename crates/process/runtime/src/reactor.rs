@@ -64,7 +64,6 @@ impl Reactor {
     /// Blocks until something happens or `wake_at` has come, and perhaps not as long. Returns the
     /// time after the sockets were read.
     pub fn wait(&mut self, wake_at: Option<Time>) -> io::Result<Time> {
-        self.sweep(now());
         if self.deadline(wake_at).is_some_and(|deadline| deadline <= now()) {
             self.collect_events()?;
         } else {
@@ -117,10 +116,6 @@ impl Reactor {
         }
         self.transport.advance(now());
         now()
-    }
-
-    pub(crate) fn sweep(&mut self, now: Time) {
-        self.transport.sweep(now);
     }
 
     /// Whether anything but heartbeats, timers and managers has been heard since the last call.
@@ -187,19 +182,6 @@ impl Reactor {
                             | Message::Peer(_)
                             | Message::Relay(_)
                     );
-                    match &message {
-                        Message::Hail { .. } => holdfast_block::trial::add(5, 1),
-                        Message::ToPrimary(it)
-                            if matches!(
-                                it.request,
-                                holdfast_wire::stream::Request::Check { .. }
-                            ) =>
-                        {
-                            holdfast_block::trial::add(6, 1)
-                        }
-                        _ => {}
-                    }
-                    holdfast_block::trial::add(7, 1);
                     node.handle_message(now, from, message);
                 }
                 Incoming::LinkDown(peer) => node.handle_link_down(now, peer),

@@ -37,7 +37,7 @@ impl Drive for Inline {
     }
 
     fn poll(&mut self, _now: Time) -> Option<Completion> {
-        Some(syscalls::perform(&self.drive, holdfast_block::trial::pop(&mut self.queue)?))
+        Some(syscalls::perform(&self.drive, self.queue.pop_front()?))
     }
 
     fn syncs(&self, route: Route) -> u64 {

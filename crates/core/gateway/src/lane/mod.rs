@@ -342,7 +342,7 @@ impl Node for Lane {
     }
 
     fn poll_message(&mut self) -> Option<Outgoing> {
-        holdfast_block::trial::pop(&mut self.cx.outbox.messages)
+        self.cx.outbox.messages.pop_front()
     }
 
     fn wake_at(&self) -> Option<Time> {

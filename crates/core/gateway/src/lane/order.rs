@@ -73,7 +73,7 @@ impl Lane {
 
     /// Drain it after `advance`.
     pub fn poll_completion(&mut self) -> Option<Completion> {
-        while let Some(completion) = holdfast_block::trial::pop(&mut self.cx.completions) {
+        while let Some(completion) = self.cx.completions.pop_front() {
             let is_awaited = self.clients.contains_key(&completion.client);
             if let Some(receipt) = completion.receipt {
                 let outcome = completion.result.as_ref().map(drop).map_err(|&error| error);

@@ -17,7 +17,6 @@ use crate::{Answer, Error};
 const FLUSH_BYTES: usize = 256;
 
 struct Flush {
-    is_seen: bool,
     caller: Caller,
     needs: Mark,
     arrival: Arrival,
@@ -54,32 +53,19 @@ impl Flushes {
         // An export has no groups, and nothing to save.
         if stripes.is_empty() && !streams.is_empty() {
             let with_word = streams.iter_mut().position(|it| it.borrow_word(cx, arrival));
-            stripes.push(with_word.unwrap_or_else(|| {
-                match holdfast_block::trial::on(8) {
-                    true => (0..streams.len())
-                        .min_by_key(|&stripe| streams[stripe].rank(cx))
-                        .expect("it has some"),
-                    false => self.last_stripe,
-                }
-            }));
+            stripes.push(with_word.unwrap_or(self.last_stripe));
         }
         for &stripe in &stripes {
             streams[stripe].seek_word(cx, arrival);
             self.last_stripe = stripe;
         }
-        self.queue.push_back(Flush { is_seen: false, caller, needs, arrival, stripes });
+        self.queue.push_back(Flush { caller, needs, arrival, stripes });
     }
 
     pub fn answer_ready(&mut self, cx: &mut Context, retention: &Retention, streams: &[Stream]) {
-        while let Some(flush) = self.queue.front_mut()
+        while let Some(flush) = self.queue.front()
             && retention.has_released(flush.needs)
         {
-            if std::mem::replace(&mut flush.is_seen, true)
-                && holdfast_block::trial::on(9)
-                && !flush.stripes.iter().all(|&stripe| streams[stripe].has_word_for(flush.arrival))
-            {
-                return;
-            }
             let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.arrival.at));
             if !vouched {
                 return cx.rare.count(Rare::FlushDoubted);

@@ -46,17 +46,12 @@ struct Tail {
 
 impl Recovery {
     pub fn note_read(&mut self, now: Time) {
-        self.acknowledge_at
-            .get_or_insert(now + ACK_DELAY * (1 + 50 * holdfast_block::trial::get(6) as u32));
+        self.acknowledge_at.get_or_insert(now + ACK_DELAY);
     }
 
     pub fn note_written(&mut self, now: Time) {
         self.acknowledge_at = None;
-        self.tail = Some(Tail {
-            sent: now,
-            check_at: now + FIRST_PROBE_AFTER * (1 + 50 * holdfast_block::trial::get(6) as u32),
-            probes: 0,
-        });
+        self.tail = Some(Tail { sent: now, check_at: now + FIRST_PROBE_AFTER, probes: 0 });
     }
 
     fn due_at(&self) -> Option<Time> {
@@ -88,8 +83,7 @@ impl Transport {
         self.sweep_at = Some(self.sweep_at.map_or(due, |at| at.min(due)));
     }
 
-    pub fn sweep(&mut self, now: Time) {
-        let _long = holdfast_block::trial::long(14);
+    pub(super) fn sweep(&mut self, now: Time) {
         if self.sweep_at.take_if(|at| *at <= now).is_none() {
             return;
         }
@@ -104,7 +98,6 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         connection.recovery.is_listed = false;
         if connection.recovery.acknowledge_at.take_if(|at| *at <= now).is_some() {
-            holdfast_block::trial::add(4, 1);
             socket::acknowledge_now(connection.socket());
         }
         let Some(mut tail) = connection.recovery.tail.take_if(|tail| tail.check_at <= now) else {

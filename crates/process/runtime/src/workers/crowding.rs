@@ -50,31 +50,14 @@ pub(super) struct Crowding {
 impl Crowding {
     /// A thread that cannot tell takes its core for crowded.
     pub fn is_crowded(&mut self, now: Time, waited: impl FnOnce() -> Option<Duration>) -> bool {
-        if now - self.judged_at
-            >= if holdfast_block::trial::on(11)
-                && self.rest >= JUDGE_EVERY
-                && self.judged_at >= self.rests_until
-            {
-                JUDGE_EVERY / 10
-            } else {
-                JUDGE_EVERY
-            }
-        {
+        if now - self.judged_at >= JUDGE_EVERY {
             let since = mem::replace(&mut self.judged_at, now);
             let lately = waited().map(|all| all - mem::replace(&mut self.waited, all));
-            if lately.is_none_or(|it| {
-                it.div_duration_f64(now - since)
-                    > CROWDED_SHARE / (1 + holdfast_block::trial::get(12)) as f64
-            }) {
-                holdfast_block::trial::add(16, 1);
+            if lately.is_none_or(|it| it.div_duration_f64(now - since) > CROWDED_SHARE) {
                 self.rest = (self.rest * 2).clamp(JUDGE_EVERY, LONGEST_REST);
                 self.rests_until = now + self.rest;
             } else if since >= self.rests_until {
-                self.rest = if holdfast_block::trial::on(11) {
-                    self.rest.saturating_sub((now - since) * 2)
-                } else {
-                    self.rest / 2
-                };
+                self.rest /= 2;
             }
         }
         now < self.rests_until

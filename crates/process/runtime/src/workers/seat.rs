@@ -46,7 +46,7 @@ impl Seat {
             Self::Shared { polling, crowding, clock } => {
                 // Both keep a record, so both are asked.
                 polling.is_worth_spinning(now, outlooks)
-                    & (holdfast_block::trial::on(4) || !crowding.is_crowded(now, || clock.read()))
+                    & !crowding.is_crowded(now, || clock.read())
             }
             Self::Dedicated => true,
         }
@@ -56,7 +56,7 @@ impl Seat {
     pub fn can_poll(&self) -> bool {
         match self {
             Self::Sleeping => false,
-            Self::Shared { crowding, .. } => holdfast_block::trial::on(4) || !crowding.is_lasting(),
+            Self::Shared { crowding, .. } => !crowding.is_lasting(),
             Self::Dedicated => true,
         }
     }

@@ -105,19 +105,16 @@ impl<L: EventLoop> Worker<L> {
 
     pub fn run(mut self) -> io::Result<Infallible> {
         let mut yield_at = Time(0);
-        holdfast_block::trial::enrol();
         loop {
             self.exchange_loops()?;
             let now = now();
-            let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook))
-                && !holdfast_block::trial::on(2);
+            let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
             if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
-                holdfast_block::trial::add(2, 1);
                 self.sleep(now)?;
             } else if self.look_at_all(now)? {
                 // The kernel often puts a thread that we have just woken on our own core.
                 yield_at = now;
-            } else if now >= yield_at && !holdfast_block::trial::on(3) {
+            } else if now >= yield_at {
                 thread::yield_now();
                 yield_at = now + YIELD_EVERY;
             }
@@ -220,7 +217,6 @@ impl<L: EventLoop> Worker<L> {
             return Ok(());
         };
         let reactor = slot.event_loop.reactor();
-        reactor.sweep(heard_at);
         if reactor.take_sign_of_load() || has_work {
             self.seat.end_wait(began);
         }
@@ -228,25 +224,11 @@ impl<L: EventLoop> Worker<L> {
         (slot.outlook, slot.turn_began) = (outlook, began);
         let ended = now();
         slot.busy += ended - began;
-        let took = (ended - began).as_nanos() as u64;
-        use holdfast_block::trial::add;
-        add(0, took);
-        add(1, 1);
-        for (i, least) in [(8, 100), (9, 250), (10, 1000)] {
-            if took > least * 1000 {
-                add(i, took)
-            }
-        }
         if ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);
             slot.load = mem::take(&mut slot.busy).div_duration_f64(span);
-            self.pool.report(
-                ended,
-                slot.index,
-                slot.load,
-                self.seat.can_poll() && !holdfast_block::trial::on(2),
-            )?;
+            self.pool.report(ended, slot.index, slot.load, self.seat.can_poll())?;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ fn returning_with(settled: u64) -> (Copies, Shared, Route) {
     let (mut it, before) = (Fixture::new(record(&[A, B, C], &[])), Epoch { config: 1, round: 1 });
     let hard_state =
         HardState { settled: before.at(settled), settled_under: 1, ..HardState::default() };
-    it.cx().submit(hard_state.as_change(), None).unwrap();
+    it.cx().submit(hard_state.as_change(<_>::default()), None).unwrap();
     let Fixture { mut shared, local, mut route, .. } = it;
     (route.record.primary, route.record.members[0].counted_since) = (B, None);
     assert!(route.record.overrule(&[A], before.at(7)));
@@ -122,7 +122,9 @@ fn a_copy_that_was_let_go_is_left_alone_once_the_record_says_so() {
 fn a_copy_that_never_took_a_write_is_not_kept_for_an_operator() {
     let mut it = Fixture::new(record(&[A, B, C], &[]));
     let activated = Epoch { config: 1, round: 1 };
-    it.cx().submit(HardState { activated, ..HardState::default() }.as_change(), None).unwrap();
+    it.cx()
+        .submit(HardState { activated, ..HardState::default() }.as_change(<_>::default()), None)
+        .unwrap();
     let state = crate::copy::let_go_state(&it.local.store, it.route.record.id);
     assert!(matches!(state, CopyState::LetGo { was_whole: false, .. }));
 }
@@ -167,7 +169,7 @@ fn a_copy_whose_writes_are_given_up_no_longer_calls_them_settled() {
 fn a_returning_drive_notices_an_image_that_is_under_a_second_old() {
     let (mut it, before) = (Fixture::new(record(&[A, B, C], &[])), Epoch { config: 1, round: 1 });
     let hard_state = HardState { settled: before.at(7), settled_under: 1, ..HardState::default() };
-    it.cx().submit(hard_state.as_change(), Some(before.at(7))).unwrap();
+    it.cx().submit(hard_state.as_change(<_>::default()), Some(before.at(7))).unwrap();
     let object = ObjectKey { volume: VolumeId(1), index: 0, layer: LayerId(0) };
     let (extent, version) = (Extent { object, first: 0, count: 1 }, before.at(8));
     it.cx().submit(Change::Zero { extent, version }, Some(version)).unwrap();

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use holdfast_block::LayerId;
 
-use super::requests::most_cost_bytes;
 use crate::context::Context;
 use crate::meter::Stamp;
-use crate::{Answer, ClientId, Completion, Error, Pin, Receipt, Request, Rest};
+use crate::{Answer, ClientId, Completion, Error, Pin, Receipt, Rest};
 
 /// Whom to answer.
 #[derive(Clone, Copy)]
@@ -29,18 +28,6 @@ pub struct ClientCall {
     pub pin: Option<PinKey>,
     /// A want of space is not passed on to the guest: the write is tried again.
     pub waits_for_space: bool,
-}
-
-/// One that has yet to start.
-pub struct Waiting {
-    pub caller: ClientCall,
-    pub request: Request,
-}
-
-impl Waiting {
-    pub fn cost_bytes(&self) -> usize {
-        most_cost_bytes(&self.request)
-    }
 }
 
 /// Stands for a pin, which its client keeps until the request has been answered.

@@ -12,11 +12,11 @@ use std::sync::{Arc, Weak};
 use holdfast_block::{BLOCK_BYTES, Block, Extent, LayerId, OBJECT_BYTES, Time};
 use slab::Slab;
 
-use self::gathering::Beyond;
 pub use self::gathering::Gathered;
-use super::caller::Caller;
+use self::gathering::{Beyond, Gathering, blocks_touched};
+use super::caller::{Caller, ClientCall};
 use super::piece::{Beneath, Piece, Work};
-use crate::context::Context;
+use crate::context::{Context, Rare};
 use crate::flow::{Class, Conditions, Flow, Kind};
 use crate::parent_read::{ParentRead, RequestKey};
 use crate::{Error, MAX_DATA_BYTES, Pin, Request, Rest};
@@ -44,8 +44,16 @@ pub fn most_cost_bytes(request: &Request) -> usize {
     }
 }
 
-fn blocks_touched(range: &Range<u64>) -> usize {
-    (range.end.div_ceil(BLOCK_BYTES as u64) - range.start / BLOCK_BYTES as u64) as usize
+/// One that has yet to start.
+pub struct Waiting {
+    pub caller: ClientCall,
+    pub request: Request,
+}
+
+impl Waiting {
+    pub fn cost_bytes(&self) -> usize {
+        most_cost_bytes(&self.request)
+    }
 }
 
 /// Who is waiting for a request.
@@ -58,16 +66,14 @@ enum Owner {
 
 struct Pending {
     owner: Owner,
-    range: Range<u64>,
     pieces_left: usize,
-    gathered: Gathered,
+    answer: Gathering,
     error: Option<Error>,
     /// Of a try at a staged write.
     progress: Option<Box<WriteProgress>>,
     cost_bytes: usize,
     /// Its flow, and what it counts for there.
     weight: Option<(Kind, u32)>,
-    beyond: Option<Beyond>,
 }
 
 struct WriteProgress {
@@ -130,14 +136,12 @@ impl Requests {
     fn insert(&mut self, owner: Owner, range: Range<u64>, gathered: Gathered) -> RequestKey {
         let pending = Pending {
             owner,
-            range,
             pieces_left: 0,
-            gathered,
+            answer: Gathering { range, gathered, beyond: None },
             error: None,
             progress: None,
             cost_bytes: 0,
             weight: None,
-            beyond: None,
         };
         RequestKey(self.pending.insert(pending))
     }
@@ -209,13 +213,51 @@ impl Requests {
         self.pins.range(..layer).next().is_none()
     }
 
+    pub fn look_ahead(&mut self, key: RequestKey, from_object: u32, end: u64) {
+        self.pending[key.0].answer.beyond = Some(Beyond { from_object, empty_until: end });
+    }
+
+    pub fn looks_ahead(&self, key: RequestKey, piece: Extent) -> bool {
+        self.pending[key.0]
+            .answer
+            .beyond
+            .as_ref()
+            .is_some_and(|it| piece.object.index >= it.from_object)
+    }
+
+    /// Finishes a piece of a read or status request. The blocks have been verified.
+    pub fn finish_read(
+        &mut self,
+        cx: &mut Context,
+        key: RequestKey,
+        at: Extent,
+        blocks: &[Block],
+        empty_after: u32,
+    ) {
+        let looks_ahead = self.looks_ahead(key, at);
+        let pending = &mut self.pending[key.0];
+        if let Some(beyond) = pending.answer.beyond.as_mut().filter(|_| looks_ahead) {
+            let next_object = u64::from(at.object.index) + 1 + u64::from(empty_after);
+            beyond.empty_until = beyond.empty_until.min(next_object * OBJECT_BYTES as u64);
+        }
+        let mut result = Ok(());
+        for (index, block) in at.indices().zip(blocks) {
+            result =
+                result.and(pending.answer.gather(at.object.volume_block(index), &block.content));
+        }
+        if result.is_err() {
+            cx.rare.count(Rare::BlockLost);
+        }
+        self.finish(cx, key, result);
+    }
+
     /// Finishes a piece of a write, for which there was no space. If it `is_repeat`, there may have
     /// been space the first time.
     pub fn refuse(&mut self, cx: &mut Context, key: RequestKey, piece: Extent, is_repeat: bool) {
         let pending = &mut self.pending[key.0];
         let first = piece.object.volume_block(piece.first);
         let last = first + u64::from(piece.count) - 1;
-        let bytes = pending.overlap(first).start..pending.overlap(last).end;
+        let bytes = pending.answer.overlap(first).start..pending.answer.overlap(last).end;
         if let Some(WriteProgress { refused, has_begun, .. }) = pending.progress.as_deref_mut() {
             *has_begun |= is_repeat;
             // It may have been sent to several layers, and cut up in the same way for each.
@@ -246,7 +288,7 @@ impl Requests {
                 let rest = is_half_done
                     .then(|| Rest { refused: refused.clone(), pin: Pin(Arc::new(layer)) });
                 self.ended_tries.push(EndedTry {
-                    bytes: pending.range.clone(),
+                    bytes: pending.answer.range.clone(),
                     refused,
                     has_begun,
                     has_failed: pending.error.is_some_and(|it| it != Error::NoSpace),
@@ -260,8 +302,10 @@ impl Requests {
             self.used_bytes -= pending.cost_bytes;
             assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");
             match pending.owner {
-                Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), rest),
-                Owner::Flattening => self.copied.push(pending.range.start),
+                Owner::Guest(caller) => {
+                    caller.answer_in_part(cx, pending.answer.into_result(pending.error), rest)
+                }
+                Owner::Flattening => self.copied.push(pending.answer.range.start),
                 Owner::ParentRead(parent_read) => cx.parent_reads.push_back(*parent_read),
             }
         }
@@ -290,13 +334,5 @@ impl Requests {
 
     pub fn shrink(&mut self) {
         self.pending.shrink_to_fit();
-    }
-}
-
-impl Pending {
-    /// The part of `block` that the request covers, in bytes from the start of the volume.
-    fn overlap(&self, block: u64) -> Range<u64> {
-        let start = block * BLOCK_BYTES as u64;
-        start.max(self.range.start)..(start + BLOCK_BYTES as u64).min(self.range.end)
     }
 }

@@ -5,11 +5,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, OBJECT_BYTES};
+use holdfast_block::{BLOCK_BYTES, Content};
 
-use super::{Pending, Requests, blocks_touched};
-use crate::context::{Context, Rare};
-use crate::parent_read::RequestKey;
 use crate::{Answer, Error, Span};
 
 /// What has been gathered for the answer so far.
@@ -43,50 +40,32 @@ impl Gathered {
 }
 
 /// What block status says beyond its range.
-pub(super) struct Beyond {
+pub struct Beyond {
     /// The pieces from this object on look ahead.
-    from_object: u32,
+    pub from_object: u32,
     /// Those that have finished have found nothing before this byte.
-    empty_until: u64,
+    pub empty_until: u64,
 }
 
-impl Requests {
-    pub fn look_ahead(&mut self, key: RequestKey, from_object: u32, end: u64) {
-        self.pending[key.0].beyond = Some(Beyond { from_object, empty_until: end });
-    }
-
-    pub fn looks_ahead(&self, key: RequestKey, piece: Extent) -> bool {
-        self.pending[key.0].beyond.as_ref().is_some_and(|it| piece.object.index >= it.from_object)
-    }
-
-    /// Finishes a piece of a read or status request. The blocks have been verified.
-    pub fn finish_read(
-        &mut self,
-        cx: &mut Context,
-        key: RequestKey,
-        at: Extent,
-        blocks: &[Block],
-        empty_after: u32,
-    ) {
-        let looks_ahead = self.looks_ahead(key, at);
-        let pending = &mut self.pending[key.0];
-        if let Some(beyond) = pending.beyond.as_mut().filter(|_| looks_ahead) {
-            let next_object = u64::from(at.object.index) + 1 + u64::from(empty_after);
-            beyond.empty_until = beyond.empty_until.min(next_object * OBJECT_BYTES as u64);
-        }
-        let mut result = Ok(());
-        for (index, block) in at.indices().zip(blocks) {
-            result = result.and(pending.gather(at.object.volume_block(index), &block.content));
-        }
-        if result.is_err() {
-            cx.rare.count(Rare::BlockLost);
-        }
-        self.finish(cx, key, result);
-    }
+pub fn blocks_touched(range: &Range<u64>) -> usize {
+    (range.end.div_ceil(BLOCK_BYTES as u64) - range.start / BLOCK_BYTES as u64) as usize
 }
 
-impl Pending {
-    fn gather(&mut self, block: u64, content: &Content) -> Result<(), Error> {
+pub struct Gathering {
+    /// The request's bytes.
+    pub range: Range<u64>,
+    pub gathered: Gathered,
+    pub beyond: Option<Beyond>,
+}
+
+impl Gathering {
+    /// The part of `block` that the request covers, in bytes from the start of the volume.
+    pub fn overlap(&self, block: u64) -> Range<u64> {
+        let start = block * BLOCK_BYTES as u64;
+        start.max(self.range.start)..(start + BLOCK_BYTES as u64).min(self.range.end)
+    }
+
+    pub fn gather(&mut self, block: u64, content: &Content) -> Result<(), Error> {
         let overlap = self.overlap(block);
         let length = (overlap.end - overlap.start) as usize;
         let from = (overlap.start % BLOCK_BYTES as u64) as usize;
@@ -121,8 +100,8 @@ impl Pending {
         Ok(())
     }
 
-    pub(super) fn into_result(self) -> Result<Answer, Error> {
-        self.error.map_or(Ok(()), Err)?;
+    pub fn into_result(self, error: Option<Error>) -> Result<Answer, Error> {
+        error.map_or(Ok(()), Err)?;
         let length = (self.range.end - self.range.start) as usize;
         let zeros = || vec![0; length].into();
         Ok(match self.gathered {

@@ -4,7 +4,7 @@
 
 use clap::{Args, ValueEnum, value_parser};
 use holdfast::listing::print_json;
-use holdfast_campaign::guests::{self, Cut, Plan};
+use holdfast_campaign::guests::{self, Cut, Frontend, Plan};
 
 use crate::guest_options::GuestOptions;
 
@@ -16,6 +16,9 @@ pub struct Guests {
     /// What to cut. Each one named is used equally often.
     #[arg(long, value_enum, value_delimiter = ',', default_value = "storage,everything")]
     kinds: Vec<Kind>,
+    /// Have QEMU encrypt the volume, and search the drives for its plain text.
+    #[arg(long, conflicts_with = "vhost_user")]
+    encrypted: bool,
     #[command(flatten)]
     options: GuestOptions,
 }
@@ -43,7 +46,7 @@ impl Guests {
         let report = guests::run(&Plan {
             image: self.options.image()?,
             spec: self.options.spec()?,
-            frontend: self.options.frontend(),
+            frontend: if self.encrypted { Frontend::Encrypted } else { self.options.frontend() },
             seed: self.options.seed,
             cuts: self.cuts,
             kinds: kinds.collect(),

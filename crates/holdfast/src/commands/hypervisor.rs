@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use holdfast_hypervisor::{Connection, Disk, Format, Image};
+use holdfast_hypervisor::{Connection, Disk, Format, Image, KeyFile};
 use holdfast_manager::api::{NewVolume, SnapshotName};
 use holdfast_map::{AttachmentId, VolumeSpec};
 use holdfast_nbd::client::Uri;
@@ -26,6 +26,9 @@ pub enum Action {
         name: String,
         #[command(flatten)]
         owner: Owner,
+        /// Encrypt it with the passphrase in this file. Its zeros then take space.
+        #[arg(long, value_name = "FILE", value_parser = parse_key_file)]
+        key_file: Option<KeyFile>,
         /// [default: by the file's extension, .raw or .qcow2]
         #[arg(long, value_enum)]
         format: Option<FormatName>,
@@ -40,9 +43,21 @@ pub enum Action {
         format: Option<FormatName>,
     },
     /// Print the QEMU arguments that give a guest this volume, attaching it as `uri` does.
-    QemuArgs(GuestDisk),
+    QemuArgs {
+        #[command(flatten)]
+        named: GuestDisk,
+        /// The volume is encrypted, with the passphrase in this file.
+        #[arg(long, value_name = "FILE", value_parser = parse_key_file, conflicts_with = "vhost_user")]
+        key_file: Option<KeyFile>,
+    },
     /// Print the libvirt <disk> element for this volume, attaching it as `uri` does.
-    LibvirtXml(GuestDisk),
+    LibvirtXml {
+        #[command(flatten)]
+        named: GuestDisk,
+        /// The volume is encrypted, with the passphrase in this secret of libvirt's.
+        #[arg(long, value_name = "UUID", conflicts_with = "vhost_user")]
+        secret: Option<String>,
+    },
 }
 
 #[derive(Args)]
@@ -124,10 +139,10 @@ impl Action {
             Ok(Disk { connection, target, read_only, serial, is_named })
         };
         match self {
-            Self::Import { file, name, owner, format } => {
+            Self::Import { file, name, owner, key_file, format } => {
                 let image = Image::open(&file, choose(format, &file)?)?;
                 let new = NewVolume { name: name.clone(), ..owner.into() };
-                let volume = images::import(client, &image, new, timeout)?;
+                let volume = images::import(client, &image, key_file.as_ref(), new, timeout)?;
                 eprintln!("Imported {name} ({})", format_size(volume.size_bytes));
                 if json { print_json(&volume) } else { Ok(()) }
             }
@@ -137,10 +152,14 @@ impl Action {
                 eprintln!("Exported {name} to {}", file.display());
                 Ok(())
             }
-            Self::QemuArgs(named) if json => print_json(&disk(named)?.qemu_arguments()),
-            Self::QemuArgs(named) => print_table([[disk(named)?.qemu_arguments().join(" ")]]),
-            Self::LibvirtXml(named) if json => print_json(&disk(named)?.libvirt_xml()),
-            Self::LibvirtXml(named) => print_table([[disk(named)?.libvirt_xml()]]),
+            Self::QemuArgs { named, key_file } => {
+                let arguments = disk(named)?.qemu_arguments(key_file.as_ref());
+                if json { print_json(&arguments) } else { print_table([[arguments.join(" ")]]) }
+            }
+            Self::LibvirtXml { named, secret } => {
+                let xml = disk(named)?.libvirt_xml(secret.as_deref());
+                if json { print_json(&xml) } else { print_table([[xml]]) }
+            }
         }
     }
 }
@@ -151,6 +170,10 @@ pub fn uri(client: &Client, name: &str, timeout: Duration) -> Result<Uri> {
         Err(_) => client.uri(name, timeout)?,
     };
     Ok(uri.parse()?)
+}
+
+pub fn parse_key_file(text: &str) -> Result<KeyFile, String> {
+    KeyFile::at(Path::new(text)).map_err(|error| format!("{error:#}"))
 }
 
 fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_block::BLOCK_BYTES;
-use holdfast_hypervisor::{Format, Image};
+use holdfast_hypervisor::{Format, Image, KeyFile, LUKS_HEADER_BYTES};
 use holdfast_manager::api::{Error, ErrorKind, NewVolume, SnapshotName, VolumeInfo, import_name};
 use holdfast_map::AttachmentId;
 use holdfast_runtime::client::{Client, Deletion, Guest, Opening};
@@ -17,13 +17,28 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub fn import(
     client: &Client,
     image: &Image,
+    key: Option<&KeyFile>,
     new: NewVolume,
     timeout: Duration,
 ) -> Result<VolumeInfo> {
-    let size_bytes = image.size_bytes.next_multiple_of(BLOCK_BYTES as u64);
+    let header_bytes = key.map_or(0, |_| LUKS_HEADER_BYTES);
+    let size_bytes = header_bytes + image.size_bytes.next_multiple_of(BLOCK_BYTES as u64);
     create_filled(client, NewVolume { size_bytes, ..new }, timeout, |opening| {
-        image.import(&opening.attachment.uri.parse()?, progress_bar()?)
+        image.import(&opening.attachment.uri.parse()?, key, progress_bar()?)
     })
+}
+
+pub fn create_encrypted(
+    client: &Client,
+    key: &KeyFile,
+    new: NewVolume,
+    timeout: Duration,
+) -> Result<VolumeInfo> {
+    ensure!(
+        new.size_bytes > LUKS_HEADER_BYTES,
+        "an encrypted volume must be larger than its header, which takes 2M"
+    );
+    create_filled(client, new, timeout, |opening| key.format(&opening.attachment.uri.parse()?))
 }
 
 /// `copy` is given a volume of zeros, under another name.

@@ -42,6 +42,11 @@ fn over_vhost_user_postgresql_only_pauses() -> Result<()> {
 }
 
 #[test]
+fn encrypted_postgresql_keeps_what_it_confirmed_and_no_drive_holds_its_text() -> Result<()> {
+    cut(Frontend::Encrypted, &[Cut::Everything, Cut::Storage, Cut::Gateway], 3)
+}
+
+#[test]
 fn a_guest_that_hangs_can_be_asked_why() -> Result<()> {
     let cluster = Cluster::up(spec())?;
     cluster.volume("disk", "--size 64M")?;

@@ -13,6 +13,7 @@ mod bad_input;
 mod clones;
 mod control_plane;
 mod corruption;
+mod encrypted;
 mod failover;
 mod flushes;
 mod gateway;

@@ -9,6 +9,8 @@ use anyhow::{Result, bail};
 use holdfast_map::AttachmentId;
 use holdfast_nbd::client::{Address, Uri};
 
+use crate::KeyFile;
+
 /// QEMU has no value for "for ever". After a day it pauses the guest instead.
 const RECONNECT_SECONDS: u32 = 24 * 60 * 60;
 
@@ -45,18 +47,21 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn qemu_arguments(&self) -> Vec<String> {
-        match &self.connection {
-            Connection::Nbd(uri) => self.nbd_arguments(uri),
-            Connection::VhostUser(socket) => self.vhost_user_arguments(socket),
+    /// Only an NBD disk can have a key.
+    pub fn qemu_arguments(&self, key: Option<&KeyFile>) -> Vec<String> {
+        match (&self.connection, key) {
+            (Connection::Nbd(uri), _) => self.nbd_arguments(uri, key),
+            (Connection::VhostUser(socket), None) => self.vhost_user_arguments(socket),
+            (Connection::VhostUser(_), Some(_)) => panic!("QEMU cannot encrypt what bypasses it"),
         }
     }
 
-    /// For a domain's `<devices>`.
-    pub fn libvirt_xml(&self) -> String {
-        match &self.connection {
-            Connection::Nbd(uri) => self.nbd_xml(uri),
-            Connection::VhostUser(socket) => self.vhost_user_xml(socket),
+    /// For a domain's `<devices>`. Only an NBD disk can have the UUID of a secret.
+    pub fn libvirt_xml(&self, secret: Option<&str>) -> String {
+        match (&self.connection, secret) {
+            (Connection::Nbd(uri), _) => self.nbd_xml(uri, secret),
+            (Connection::VhostUser(socket), None) => self.vhost_user_xml(socket),
+            (Connection::VhostUser(_), Some(_)) => panic!("QEMU cannot encrypt what bypasses it"),
         }
     }
 
@@ -90,34 +95,34 @@ impl Disk {
         )
     }
 
-    fn nbd_arguments(&self, uri: &Uri) -> Vec<String> {
-        let Self { target, read_only, .. } = self;
-        let server = match &uri.address {
-            Address::Unix(path) => {
-                format!("server.type=unix,server.path={}", escape(&path.to_string_lossy()))
-            }
-            Address::Tcp { host, port } => {
-                format!("server.type=inet,server.host={host},server.port={port}")
+    fn nbd_arguments(&self, uri: &Uri, key: Option<&KeyFile>) -> Vec<String> {
+        let (target, serial) = (escape(&self.target), escape(&self.serial));
+        let (node, server) = (format!("holdfast-{target}"), nbd_options(uri).join(","));
+        let access = if self.read_only { "read-only=on" } else { "discard=unmap" };
+        let nbd = |node: &str| {
+            format!(
+                "driver=nbd,node-name={node},{server},\
+                 reconnect-delay={RECONNECT_SECONDS},cache.no-flush=off,{access}"
+            )
+        };
+        let mut options = match key {
+            None => vec![("-blockdev", nbd(&node))],
+            Some(key) => {
+                let (below, secret) = (format!("{node}-nbd"), format!("{node}-key"));
+                let luks =
+                    format!("driver=luks,node-name={node},file={below},key-secret={secret},{access}");
+                vec![("-object", key.object(&secret)), ("-blockdev", nbd(&below)), ("-blockdev", luks)]
             }
         };
-        let (export, target) = (escape(&uri.export), escape(target));
-        let serial = escape(&self.serial);
-        let access = if *read_only { "read-only=on" } else { "discard=unmap" };
-        vec![
-            "-blockdev".into(),
-            format!(
-                "driver=nbd,node-name=holdfast-{target},{server},export={export},\
-                 reconnect-delay={RECONNECT_SECONDS},cache.no-flush=off,{access}"
-            ),
-            "-device".into(),
-            format!(
-                "virtio-blk-pci,id={target},drive=holdfast-{target},write-cache=on,\
-                 physical_block_size=4096,werror=stop,rerror=stop,serial={serial}"
-            ),
-        ]
+        let device = format!(
+            "virtio-blk-pci,id={target},drive={node},write-cache=on,\
+             physical_block_size=4096,werror=stop,rerror=stop,serial={serial}"
+        );
+        options.push(("-device", device));
+        options.into_iter().flat_map(|(option, value)| [option.into(), value]).collect()
     }
 
-    fn nbd_xml(&self, uri: &Uri) -> String {
+    fn nbd_xml(&self, uri: &Uri, secret: Option<&str>) -> String {
         let host = match &uri.address {
             Address::Unix(path) => {
                 format!("transport='unix' socket='{}'", escape_xml(&path.to_string_lossy()))
@@ -134,12 +139,20 @@ impl Disk {
         let (export, target) = (escape_xml(name), escape_xml(&self.target));
         let serial = escape_xml(&self.serial);
         let read_only = if self.read_only { "\n  <readonly/>" } else { "" };
+        let encryption = secret.map(escape_xml).map_or(String::new(), |uuid| {
+            format!(
+                "
+    <encryption format='luks'>
+      <secret type='passphrase' uuid='{uuid}'/>
+    </encryption>"
+            )
+        });
         format!(
             "<disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop' rerror_policy='stop'/>
   <source protocol='nbd' name='{export}'>
     <host {host}/>
-    <reconnect delay='{RECONNECT_SECONDS}'/>
+    <reconnect delay='{RECONNECT_SECONDS}'/>{encryption}
   </source>
   <blockio logical_block_size='512' physical_block_size='4096'/>
   <serial>{serial}</serial>
@@ -157,7 +170,21 @@ fn qemu_version() -> Option<(u32, u32)> {
     Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
 }
 
-fn escape(text: &str) -> String {
+/// What QEMU's NBD driver needs to find this export.
+pub(crate) fn nbd_options(uri: &Uri) -> Vec<String> {
+    let mut options = match &uri.address {
+        Address::Unix(path) => {
+            vec!["server.type=unix".into(), format!("server.path={}", escape(&path.to_string_lossy()))]
+        }
+        Address::Tcp { host, port } => {
+            vec!["server.type=inet".into(), format!("server.host={host}"), format!("server.port={port}")]
+        }
+    };
+    options.push(format!("export={}", escape(&uri.export)));
+    options
+}
+
+pub(crate) fn escape(text: &str) -> String {
     text.replace(',', ",,")
 }
 
@@ -180,8 +207,8 @@ mod tests {
             serial: "db".into(),
             is_named: false,
         };
-        assert!(disk.qemu_arguments()[1].contains("path=/a,,b'<&.vblk,reconnect"));
-        assert!(disk.libvirt_xml().contains("path='/a,b&apos;&lt;&amp;.vblk'"));
+        assert!(disk.qemu_arguments(None)[1].contains("path=/a,,b'<&.vblk,reconnect"));
+        assert!(disk.libvirt_xml(None).contains("path='/a,b&apos;&lt;&amp;.vblk'"));
         let disk = Disk {
             connection: Connection::Nbd(uri),
             target: "vdb".into(),
@@ -189,7 +216,7 @@ mod tests {
             serial: "db".into(),
             is_named: false,
         };
-        assert!(disk.qemu_arguments()[1].contains("server.path=/a,,b'<&.sock,export=db,"));
-        assert!(disk.libvirt_xml().contains("socket='/a,b&apos;&lt;&amp;.sock'"));
+        assert!(disk.qemu_arguments(None)[1].contains("server.path=/a,,b'<&.sock,export=db,"));
+        assert!(disk.libvirt_xml(None).contains("socket='/a,b&apos;&lt;&amp;.sock'"));
     }
 }

@@ -47,7 +47,7 @@ mod tests {
                     serial: "db".into(),
                     is_named: false,
                 }
-                .libvirt_xml()
+                .libvirt_xml(None)
             },
         );
         let network = "<interface><source type='unix' path='/net.sock'/></interface>";

@@ -18,9 +18,9 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag::register_conditional_default;
 use signal_hook::iterator::Signals;
 
-use crate::qcow2;
+use crate::{KeyFile, qcow2};
 
-const NO_QEMU_IMG: &str = "cannot run qemu-img; on Debian, install qemu-utils";
+pub(crate) const NO_QEMU_IMG: &str = "cannot run qemu-img; on Debian, install qemu-utils";
 /// Of `qemu-img check`, for clusters that only waste space, as after a crash.
 const ONLY_LEAKS: i32 = 3;
 
@@ -96,11 +96,15 @@ impl Image {
         Ok(Self { path, format, stamp, size_bytes })
     }
 
-    /// The volume must never have been written, since zeros are skipped.
-    pub fn import(&self, volume: &Uri, progress: impl FnMut(f64)) -> Result<()> {
+    /// The volume must never have been written, since zeros are skipped unless they are to be encrypted.
+    pub fn import(&self, volume: &Uri, key: Option<&KeyFile>, progress: impl FnMut(f64)) -> Result<()> {
         let mut command = convert(self.format, Format::Raw);
-        command.args(["-n", "--target-is-zero", "-W", "-t", "writeback"]);
-        follow(command.arg(&self.path).arg(volume.to_string()), progress)?;
+        command.args(["-n", "-W", "-t", "writeback"]).arg(&self.path);
+        match key {
+            Some(key) => key.format(volume).map(|()| command.args(key.target(volume)))?,
+            None => command.args(["--target-is-zero", &volume.to_string()]),
+        };
+        follow(&mut command, progress)?;
         ensure!(
             Stamp::of(&self.path)? == self.stamp,
             "{} changed while it was being read. Wait for whatever is writing it, and try again",

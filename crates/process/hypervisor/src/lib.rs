@@ -5,10 +5,12 @@
 mod disk;
 mod domain;
 mod image;
+mod luks;
 mod monitor;
 mod qcow2;
 
 pub use disk::{Connection, Disk};
 pub use domain::{SocketDisk, socket_disks};
 pub use image::{Format, Image, export};
+pub use luks::{KeyFile, LUKS_HEADER_BYTES};
 pub use monitor::{Monitor, RunningDisk};

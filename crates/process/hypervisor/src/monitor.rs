@@ -23,6 +23,8 @@ pub struct RunningDisk {
     monitor: Monitor,
     device: String,
     node: String,
+    /// Of an encrypted disk, whose guest does not see it.
+    header_bytes: u64,
 }
 
 impl Monitor {
@@ -39,14 +41,15 @@ impl Monitor {
     pub fn disk_of(mut self, volume: &str) -> Result<RunningDisk> {
         let disks = self.execute("query-block", json!({}))?;
         let found = disks.as_array().into_iter().flatten().find_map(|disk| {
-            let uri: Uri = disk["inserted"]["file"].as_str()?.parse().ok()?;
-            let names = (disk["qdev"].as_str()?, disk["inserted"]["node-name"].as_str()?);
-            (AttachmentId::split(&uri.export).0 == volume).then_some(names)
+            let top = &disk["inserted"];
+            let header = top["image"]["format-specific"]["data"]["payload-offset"].as_u64();
+            let facts = (disk["qdev"].as_str()?, top["node-name"].as_str()?, header.unwrap_or(0));
+            (AttachmentId::split(&export_in(top["file"].as_str()?)?).0 == volume).then_some(facts)
         });
-        let (device, node) = found.with_context(|| {
+        let (device, node, header_bytes) = found.with_context(|| {
             format!("that guest has no NBD disk on {volume}. A vhost-user disk needs only a plain resize")
         })?;
-        Ok(RunningDisk { monitor: self, device: device.into(), node: node.into() })
+        Ok(RunningDisk { monitor: self, device: device.into(), node: node.into(), header_bytes })
     }
 
     fn execute(&mut self, name: &str, arguments: Value) -> Result<Value> {
@@ -80,17 +83,26 @@ impl Monitor {
     }
 }
 
+/// QEMU names a disk by a URI, or by JSON if a URI cannot say it all.
+fn export_in(name: &str) -> Option<String> {
+    let Some(options) = name.strip_prefix("json:") else {
+        return Some(name.parse::<Uri>().ok()?.export);
+    };
+    Some(serde_json::from_str::<Value>(options).ok()?["file"]["export"].as_str()?.into())
+}
+
 impl RunningDisk {
     /// The gateway must have been asked to close the disk's connection. QEMU connects again only for a request.
     pub fn grow(mut self, size_bytes: u64, timeout: Duration) -> Result<()> {
         let (began, read) =
             (Instant::now(), format!(r#"qemu-io -d {} "read -q 0 512""#, self.device));
+        let size = size_bytes - self.header_bytes;
         let was_running = self.status()? == "running";
         loop {
             self.monitor.execute("human-monitor-command", json!({"command-line": read}))?;
             match self
                 .monitor
-                .execute("block_resize", json!({"node-name": self.node, "size": size_bytes}))
+                .execute("block_resize", json!({"node-name": self.node, "size": size}))
             {
                 Err(_) if began.elapsed() < timeout => {
                     std::thread::sleep(Duration::from_millis(100))

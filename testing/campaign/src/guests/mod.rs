@@ -9,10 +9,11 @@ pub mod migrations;
 mod monitor;
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fmt, fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use holdfast_drive::sim::{Faults, set_faults};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -30,6 +31,8 @@ const FLUSH_TIME: &str = "40ms";
 /// So before some cuts the drives also fall this far behind.
 const LAG: Duration = Duration::from_millis(400);
 const CLIENTS: u64 = 4;
+/// From the database's pages, its configuration and its file system.
+const PLAIN_TEXTS: [&str; 3] = ["pgbench_accounts", "shared_buffers", "PG_VERSION"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -55,10 +58,26 @@ impl fmt::Display for Cut {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Frontend {
     Nbd,
+    /// QEMU's LUKS layer, over NBD.
+    Encrypted,
     VhostUser,
 }
 
 impl Frontend {
+    /// Makes a volume that a guest can use in this way.
+    pub fn volume(self, cluster: &Cluster, name: &str, size: &str) -> Result<()> {
+        cluster.volume(name, &format!("--size {size} {}", self.key_option(cluster)?)).map(drop)
+    }
+
+    fn key_option(self, cluster: &Cluster) -> Result<String> {
+        if self != Self::Encrypted {
+            return Ok(String::new());
+        }
+        let file = cluster.dir().join("key");
+        fs::write(&file, "a passphrase")?;
+        Ok(format!(" --key-file {}", file.display()))
+    }
+
     /// QEMU's arguments for a guest's first disk: those that operators get, and what they must add.
     pub fn disk(self, cluster: &Cluster, volume: &str) -> Result<Vec<String>> {
         self.disks(cluster, &[volume], None)
@@ -73,6 +92,7 @@ impl Frontend {
     ) -> Result<Vec<String>> {
         let mut arguments = Vec::new();
         let mut options = gateway.map(|name| format!("--gateway {name}")).unwrap_or_default();
+        options += &self.key_option(cluster)?;
         if self == Self::VhostUser {
             options += " --vhost-user";
             // Each processor gets a queue of its own.
@@ -84,7 +104,7 @@ impl Frontend {
             let command = format!("volume qemu-args {volume} --json --target vd{letter} {options}");
             arguments.extend(serde_json::from_str::<Vec<String>>(&cluster.run(&command)?)?);
             // An error must reach the guest, where it is looked for, and not pause it.
-            for policy in ["werror", "rerror"].into_iter().filter(|_| self == Self::Nbd) {
+            for policy in ["werror", "rerror"].into_iter().filter(|_| self != Self::VhostUser) {
                 arguments.extend(["-set".into(), format!("device.vd{letter}.{policy}=report")]);
             }
         }
@@ -116,7 +136,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     let mut spec = Spec { drives_per_server: 1, drive_bytes: 512 << 20, ..plan.spec.clone() };
     spec.options.extend(["--sim-latency".into(), FLUSH_TIME.into()]);
     let cluster = Cluster::up(spec)?;
-    cluster.volume(VOLUME, "--size 256M")?;
+    plan.frontend.volume(&cluster, VOLUME, "256M")?;
     let machine = boot(plan, &cluster)?;
     let mut trial = Trial { machine, cluster, plan, rng, started };
     trial.say("Linux has booted. Making ext4 and a PostgreSQL database on the volume");
@@ -130,8 +150,22 @@ pub fn run(plan: &Plan) -> Result<Report> {
         *report.cuts.entry(cut).or_default() += 1;
     }
     drop(trial.machine);
+    // On a plain volume, finding them shows that the search works.
+    for text in PLAIN_TEXTS {
+        let is_there = drives_hold(&trial.cluster, text)?;
+        ensure!(is_there != (plan.frontend == Frontend::Encrypted), "`{text}` is on a drive: {is_there}");
+    }
     trial.cluster.finish()?;
     Ok(report)
+}
+
+fn drives_hold(cluster: &Cluster, text: &str) -> Result<bool> {
+    let mut grep = Command::new("grep");
+    grep.env("LC_ALL", "C").args(["-qzF", text]).args(cluster.drive_paths()?);
+    match grep.status()?.code() {
+        Some(code @ (0 | 1)) => Ok(code == 0),
+        _ => bail!("grep cannot search the drives"),
+    }
 }
 
 fn boot(plan: &Plan, cluster: &Cluster) -> Result<Machine> {

@@ -1,0 +1,149 @@
+"""The managers' HTTP API, which docs/openapi.json describes.
+
+Invariant: a request is repeated at one manager after another until one answers it, so callers send only what is safe
+to repeat. Every change names a revision, so a try that arrives after its call has returned undoes nothing.
+"""
+
+import http.client
+import json
+import logging
+import pathlib
+import re
+import ssl
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+from urllib.parse import quote, urlencode
+
+LOG = logging.getLogger(__name__)
+TRY_SECONDS = 10
+
+Json = dict[str, Any]
+
+
+class Error(Exception):
+    """Its text names the remedy."""
+
+
+class NotFound(Error):
+    pass
+
+
+class Forbidden(Error):
+    pass
+
+
+class Conflict(Error):
+    pass
+
+
+class Outdated(Error):
+    pass
+
+
+class Unavailable(Error):
+    """The change may or may not have happened."""
+
+
+KINDS = {
+    "not-found": NotFound,
+    "forbidden": Forbidden,
+    "conflict": Conflict,
+    "outdated": Outdated,
+    "unavailable": Unavailable,
+}
+
+
+def path(*parts: str, **query: str | int) -> str:
+    text = {key: str(value).lower() if isinstance(value, bool) else value for key, value in query.items()}
+    return "/v1/" + "/".join(quote(part, safe="") for part in parts) + (f"?{urlencode(text)}" if text else "")
+
+
+class Api:
+    def __init__(self, managers: Sequence[str], credential: str, timeout: float) -> None:
+        self._managers, self._credential, self._timeout = list(managers), pathlib.Path(credential), timeout
+        self._preferred = 0
+
+    def get(self, target: str) -> Any:
+        return self._call("GET", target, None)
+
+    def find(self, target: str) -> Json | None:
+        try:
+            return dict(self.get(target))
+        except NotFound:
+            return None
+
+    def post(self, target: str, **body: Any) -> Any:
+        return self._call("POST", target, body)
+
+    def delete(self, target: str) -> Any:
+        return self._call("DELETE", target, None)
+
+    def pages(self, collection: str, key: str) -> Iterator[Json]:
+        """All of a listing that is ordered by `key`."""
+        page = self.get(path(collection))
+        while page:
+            yield from page
+            page = self.get(path(collection, after=page[-1][key]))
+
+    def polls(self, what: str) -> Iterator[float]:
+        """Yields the seconds that have passed, with growing pauses, and raises when the time is up."""
+        began, pause = time.monotonic(), 0.01
+        while (waited := time.monotonic() - began) < self._timeout:
+            yield waited
+            time.sleep(pause)
+            pause = min(pause * 2, 0.5)
+        raise Unavailable(f"waited {waited:.0f} s for {what}; see `holdfast status`")
+
+    def _call(self, method: str, target: str, body: Json | None) -> Any:
+        headers = {"content-type": "application/json"} if body else {}
+        tls, failures = self._tls(), dict[str, str]()
+        try:
+            for _ in self.polls(f"a manager to answer {method} {target}"):
+                turn = self._preferred
+                manager = self._managers[turn]
+                try:
+                    if method != "GET" and "holdfast-seen" not in headers:
+                        headers["holdfast-seen"] = str(_ask(manager, tls, "GET", path("revision"), None, {})["revision"])
+                    return _ask(manager, tls, method, target, body, headers)
+                except Outdated:
+                    # The caller is still waiting, so it still wants this.
+                    del headers["holdfast-seen"]
+                except (Unavailable, OSError, http.client.HTTPException) as error:
+                    LOG.debug("Manager %s failed %s %s: %s", manager, method, target, error)
+                    failures[manager] = str(error)
+                    self._preferred = (turn + 1) % len(self._managers)
+        except Unavailable as error:
+            raise Unavailable("; ".join([str(error), *(": ".join(it) for it in failures.items())])) from None
+
+    def _tls(self) -> ssl.SSLContext:
+        """The file is read for each call, so a rotated credential needs no restart."""
+        try:
+            pattern = "-----BEGIN HOLDFAST AUTHORITY-----.*?-----END HOLDFAST AUTHORITY-----\n"
+            authorities = "".join(re.findall(pattern, self._credential.read_text(), re.DOTALL))
+            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            tls.load_verify_locations(cadata=authorities.replace("HOLDFAST AUTHORITY", "CERTIFICATE"))
+            tls.load_cert_chain(self._credential)
+        except (OSError, ValueError) as error:
+            why = f"{self._credential} must be a readable file from `holdfast credential issue project`: {error}"
+            raise Error(why) from error
+        return tls
+
+
+def _ask(
+    manager: str, tls: ssl.SSLContext, method: str, target: str, body: Json | None, headers: Mapping[str, str]
+) -> Any:
+    connection = http.client.HTTPSConnection(manager, timeout=TRY_SECONDS, context=tls)
+    try:
+        connection.request(method, target, json.dumps(body) if body else None, headers)
+        response = connection.getresponse()
+        text = response.read()
+    finally:
+        connection.close()
+    try:
+        answer = json.loads(text)
+    except ValueError:
+        raise Unavailable(f"it answered {response.status} with {text[:200]!r}") from None
+    if response.status != http.HTTPStatus.OK:
+        raise KINDS.get(answer["kind"], Error)(answer["message"])
+    return answer

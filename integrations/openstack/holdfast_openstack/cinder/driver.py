@@ -1,0 +1,372 @@
+"""The Cinder driver.
+
+Invariant: it keeps no state, so any call may be cut off and repeated, by this process or by another.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import secrets
+import socket
+import time
+from collections.abc import Mapping, Sequence
+from importlib import metadata
+from typing import Any
+
+from cinder import exception, objects
+from cinder.image import image_utils
+from cinder.volume import configuration, driver, volume_types, volume_utils
+from oslo_config import cfg
+from oslo_log import log
+
+from .. import api
+from ..api import Json, path
+from ..attachments import Attachments, User
+from ..connection import PROTOCOL, Guest, address_of
+from ..snapshots import Snapshots, token
+from . import connector as brick
+from . import existing, images
+from .existing import GIB, LABEL
+from .limits import limits_of
+
+LOG = log.getLogger(__name__)
+OPTIONS = [
+    cfg.ListOpt("holdfast_managers", default=[], help="Each manager's `http` address, as in the cluster file."),
+    cfg.StrOpt("holdfast_credential", default="/etc/cinder/holdfast.pem", help="The credential of a Holdfast project."),
+    cfg.StrOpt(
+        "holdfast_gateway",
+        default=socket.gethostname(),
+        sample_default="<host name>",
+        help="The name of this host's gateway, through which images are copied.",
+    ),
+    cfg.BoolOpt("holdfast_purge", default=True, help="If false, deletes and reverts go to the project's trash."),
+    cfg.IntOpt("holdfast_timeout", default=45, min=1, help="Seconds to wait for each step."),
+]
+cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+brick.register()
+
+# Holdfast refuses a clone that would have more.
+MOST_ANCESTORS = 5
+TENANT_LABEL = "openstack/project"
+
+Updates = tuple[Json | None, list[Json] | None]
+
+
+def snapshot_name(snapshot: objects.Snapshot) -> str:
+    """One that was taken over, or taken with its group, has a name that Cinder did not choose."""
+    return str(snapshot.provider_location or snapshot.name)
+
+
+def identity(volume: objects.Volume) -> Json:
+    # Nova gives the id as the serial number, and virtio shows 20 characters of it.
+    return {"serial": volume.id[:20], "labels": {LABEL: volume.id, TENANT_LABEL: volume.project_id}}
+
+
+class Driver(driver.VolumeDriver):
+    VERSION = metadata.version("holdfast-openstack")
+    SUPPORTS_ACTIVE_ACTIVE = True
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        options = self.configuration
+        options.append_config_values(OPTIONS)
+        self._api = api.Api(options.holdfast_managers, options.holdfast_credential, options.holdfast_timeout)
+        self._attachments, self._snapshots = Attachments(self._api), Snapshots(self._api)
+        self._gateway: str = options.holdfast_gateway
+
+    @staticmethod
+    def get_driver_options() -> list[cfg.Opt]:
+        return OPTIONS
+
+    def check_for_setup_error(self) -> None:
+        managers = self.configuration.holdfast_managers
+        if not managers or not all("/" not in it and it.rpartition(":")[2].isdecimal() for it in managers):
+            raise exception.InvalidInput(reason="holdfast_managers must be like 10.0.0.1:7380,10.0.0.2:7380")
+        try:
+            self._api.get(path("gateways"))
+        except api.Forbidden:
+            self._project()
+        else:
+            raise exception.InvalidInput(
+                reason="holdfast_credential can see the whole cluster; use one from `holdfast credential issue project`"
+            )
+
+    def _project(self) -> Json:
+        (project,) = self._api.get(path("projects"))
+        return dict(project)
+
+    def _update_volume_stats(self) -> None:
+        project = self._project()
+        room, provisioned = project["room_bytes"], project["charged"]["size_bytes"]
+        # A manager that has just started does not know. Too little makes the scheduler careful for a minute.
+        used = project["used_bytes"] or 0
+        self._stats = {
+            "volume_backend_name": self.configuration.safe_get("volume_backend_name") or PROTOCOL,
+            "vendor_name": "Holdfast",
+            "driver_version": self.VERSION,
+            "storage_protocol": PROTOCOL,
+            "total_capacity_gb": round((used + room) / GIB, 2),
+            "free_capacity_gb": round(room / GIB, 2),
+            "provisioned_capacity_gb": round(provisioned / GIB, 2),
+            "total_volumes": project["charged"]["volumes"],
+            "reserved_percentage": self.configuration.reserved_percentage,
+            "max_over_subscription_ratio": self.configuration.max_over_subscription_ratio,
+            "filter_function": self.get_filter_function(),
+            "goodness_function": self.get_goodness_function(),
+            "thin_provisioning_support": True,
+            "thick_provisioning_support": False,
+            "QoS_support": True,
+            "consistent_group_snapshot_enabled": True,
+            "online_extend_support": True,
+            "multiattach": False,
+            "shared_targets": False,
+        }
+
+    # Volumes
+
+    def create_volume(self, volume: objects.Volume) -> None:
+        luks = images.Luks.of(volume.obj_context, volume) if volume.encryption_key_id else None
+        self._api.post(
+            path("volumes"),
+            name=volume.name,
+            size_bytes=volume.size * GIB,
+            limits=self._limits(volume.volume_type_id, volume.size),
+            token=token(volume.name),
+            **identity(volume),
+        )
+        if luks:
+            with self._attachments.borrowed(volume.name, self._gateway) as uri:
+                luks.format(uri)
+
+    def delete_volume(self, volume: objects.Volume) -> None:
+        try:
+            shown = self._api.get(path("volumes", volume.name))
+            self._attachments.release_leftovers(shown)
+            purge = self.configuration.holdfast_purge
+            self._api.delete(path("volumes", volume.name, id=shown["id"], with_snapshots=True, purge=purge))
+        except api.NotFound:
+            LOG.info("%s has been deleted already", volume.name)
+        except api.Conflict as error:
+            LOG.error("Holdfast keeps %s: %s", volume.name, error)
+            raise exception.VolumeIsBusy(volume_name=volume.name) from error
+
+    def extend_volume(self, volume: objects.Volume, new_size: int) -> None:
+        if self._fit(volume.name, volume.volume_type_id, new_size)["attachments"]:
+            self._api.post(path("volumes", volume.name, "reconnect"))
+
+    def retype(self, context: Any, volume: objects.Volume, new_type: Any, diff: Any, host: Any) -> bool:
+        self._fit(volume.name, new_type["id"], volume.size)
+        return True
+
+    def accept_transfer(self, context: Any, volume: objects.Volume, new_user: str, new_project: str) -> None:
+        self._api.post(path("volumes", volume.name, "settings"), labels={TENANT_LABEL: new_project})
+
+    def update_migrated_volume(
+        self, ctxt: Any, volume: objects.Volume, new_volume: objects.Volume, original_volume_status: str
+    ) -> None:
+        """It keeps the name that it was made with, which Cinder records."""
+        self._api.post(path("volumes", new_volume.name, "settings"), labels=identity(volume)["labels"])
+
+    def _limits(self, type_id: str | None, gib: int) -> Json:
+        return limits_of(volume_types.get_volume_type_qos_specs(type_id)["qos_specs"] if type_id else None, gib)
+
+    def _fit(self, name: str, type_id: str | None, gib: int) -> Json:
+        """Gives it this size, and the limits that its type has at that size."""
+        shown = self._api.post(path("volumes", name, "limits"), **self._limits(type_id, gib))
+        if shown["size_bytes"] < gib * GIB:
+            shown = self._api.post(path("volumes", name, "resize"), size_bytes=gib * GIB)
+        return dict(shown)
+
+    # Snapshots and clones
+
+    def create_snapshot(self, snapshot: objects.Snapshot) -> None:
+        self._snapshots.take(snapshot.volume_name, snapshot.name)
+
+    def delete_snapshot(self, snapshot: objects.Snapshot) -> None:
+        self._snapshots.delete(snapshot.volume_name, snapshot_name(snapshot))
+
+    def snapshot_revert_use_temp_snapshot(self) -> bool:
+        """A rollback happens whole or not at all."""
+        return False
+
+    def revert_to_snapshot(self, context: Any, volume: objects.Volume, snapshot: objects.Snapshot) -> None:
+        self._attachments.release_leftovers(self._api.get(path("volumes", volume.name)))
+        rollback = path("volumes", volume.name, "snapshots", snapshot_name(snapshot), "rollback")
+        self._api.post(rollback, purge=self.configuration.holdfast_purge, token=secrets.randbits(64))
+
+    def create_volume_from_snapshot(self, volume: objects.Volume, snapshot: objects.Snapshot) -> None:
+        self._clone(volume, snapshot.volume_name, snapshot_name(snapshot))
+        self._finish_clone(volume)
+
+    def create_cloned_volume(self, volume: objects.Volume, src_vref: objects.Volume) -> None:
+        if self._api.find(path("volumes", volume.name)) is None:
+            source = self._api.get(path("volumes", src_vref.name))
+            if src_vref.project_id == cfg.CONF.cinder_internal_tenant_project_id and not source["attachments"]:
+                # A cached image. All its clones share one snapshot, until something attaches it.
+                name = f"image-{source['generation']}"
+                self._snapshots.take(src_vref.name, name)
+                self._clone(volume, src_vref.name, name)
+            else:
+                with self._snapshots.temporary(src_vref.name, name := f"clone-{volume.id}"):
+                    self._clone(volume, src_vref.name, name)
+        self._finish_clone(volume)
+
+    def _clone(self, volume: objects.Volume, source: str, snapshot: str) -> None:
+        clone = path("volumes", source, "snapshots", snapshot, "clone")
+        self._api.post(clone, name=volume.name, token=token(volume.name), **identity(volume))
+
+    def _finish_clone(self, volume: objects.Volume) -> None:
+        """One that could not be cloned in its turn is flattened now, while no tenant can ask for it."""
+        if len(self._fit(volume.name, volume.volume_type_id, volume.size)["parents"]) >= MOST_ANCESTORS:
+            with self._attachments.borrowed(volume.name, self._gateway):
+                shown = self._api.post(path("volumes", volume.name, "flatten"))
+                while shown["parents"] and shown["flattening"]:
+                    time.sleep(0.5)
+                    shown = self._api.get(path("volumes", volume.name))
+
+    # Attachments
+
+    def initialize_connection(self, volume: objects.Volume, connector: Json) -> Json:
+        user, shown = self._user(connector), self._api.get(path("volumes", volume.name))
+        serial = identity(volume)["serial"]
+        if shown["serial"] != serial and not shown["attachments"]:
+            # It has come from another back end, under another id.
+            self._api.post(path("volumes", volume.name, "settings"), serial=serial)
+        with contextlib.ExitStack() as undo:
+            if not any(map(user.has, shown["attachments"])):
+                # Cinder does not end a connection that it failed to make.
+                undo.callback(self._attachments.release, volume.name, user)
+            uri = self._attachments.attach(volume.name, user)
+            undo.pop_all()
+        return {"driver_volume_type": PROTOCOL, "data": {**address_of(uri), "volume_id": volume.id, "discard": True}}
+
+    def terminate_connection(self, volume: objects.Volume, connector: Json | None, **kwargs: Any) -> None:
+        self._attachments.release(volume.name, self._user(connector) if connector else None)
+
+    def _user(self, connector: Json) -> User:
+        guest: Guest | None = connector.get(PROTOCOL)
+        if guest:
+            return User.instance(guest["gateway"], guest["instance"])
+        host = connector.get("host")
+        return User.service(self._gateway if host in (None, socket.gethostname()) else str(host))
+
+    def create_export(self, context: Any, volume: objects.Volume, connector: Json) -> None:
+        """An attachment is all that a host needs."""
+
+    def ensure_export(self, context: Any, volume: objects.Volume) -> None:
+        """Attachments are in the map, and outlast any restart."""
+
+    def remove_export(self, context: Any, volume: objects.Volume) -> None:
+        """Cinder calls this for a migration's source too, so it must leave the volume alone."""
+
+    # Images
+
+    def copy_image_to_volume(
+        self, context: Any, volume: objects.Volume, image_service: Any, image_id: str, disable_sparse: bool = False
+    ) -> None:
+        self._download(context, volume, image_service, image_id, None)
+
+    def copy_image_to_encrypted_volume(
+        self, context: Any, volume: objects.Volume, image_service: Any, image_id: str, disable_sparse: bool = False
+    ) -> None:
+        self._download(context, volume, image_service, image_id, images.Luks.of(context, volume))
+
+    def _download(self, context: Any, volume: objects.Volume, glance: Any, image: str, luks: images.Luks | None) -> None:
+        with image_utils.temporary_file() as file:
+            block = self.configuration.volume_dd_blocksize
+            image_utils.fetch_to_raw(context, glance, image, file, block, size=volume.size, run_as_root=False)
+            with self._attachments.borrowed(volume.name, self._gateway) as uri:
+                images.write(file, uri, luks)
+
+    def copy_volume_to_image(self, context: Any, volume: objects.Volume, image_service: Any, image_meta: Json) -> None:
+        name = f"upload-{image_meta['id']}"
+        with image_utils.temporary_file() as file:
+            with (
+                self._snapshots.temporary(volume.name, name),
+                self._snapshots.exported(volume.name, name, self._gateway) as uri,
+            ):
+                images.read(uri, file)
+            volume_utils.upload_volume(context, image_service, image_meta, file, volume, run_as_root=False)
+
+    # Groups. Cinder keeps their members, and does whatever raises NotImplementedError one volume at a time.
+
+    def create_group_snapshot(self, context: Any, group_snapshot: Any, snapshots: Sequence[Any]) -> Updates:
+        if not volume_utils.is_group_a_cg_snapshot_type(group_snapshot):
+            raise NotImplementedError
+        name = f"group-{group_snapshot.id}"
+        self._snapshots.take_together([it.volume_name for it in snapshots], name)
+        return None, [{"id": it.id, "status": "available", "provider_location": name} for it in snapshots]
+
+    def create_group_from_src(
+        self,
+        context: Any,
+        group: Any,
+        volumes: Sequence[objects.Volume],
+        group_snapshot: Any = None,
+        snapshots: Any = None,
+        source_group: Any = None,
+        source_vols: Sequence[objects.Volume] | None = None,
+    ) -> Updates:
+        if not source_vols or not volume_utils.is_group_a_cg_snapshot_type(group):
+            raise NotImplementedError
+        name, sources = f"group-{group.id}", {it.id: it.name for it in source_vols}
+        # What an earlier try made may hold another instant.
+        for volume in volumes:
+            self.delete_volume(volume)
+        self._snapshots.take_together(list(sources.values()), name)
+        try:
+            for volume in volumes:
+                self._clone(volume, sources[volume.source_volid], name)
+        finally:
+            for source in sources.values():
+                self._snapshots.delete(source, name)
+        for volume in volumes:
+            self._finish_clone(volume)
+        return None, None
+
+    # Taking over what exists, and giving it up
+
+    def manage_existing_get_size(self, volume: objects.Volume, existing_ref: Mapping[str, str]) -> int:
+        return existing.gibibytes(self._existing_volume(volume, existing_ref))
+
+    def manage_existing(self, volume: objects.Volume, existing_ref: Mapping[str, str]) -> None:
+        shown = self._existing_volume(volume, existing_ref)
+        self._fit(shown["name"], volume.volume_type_id, existing.gibibytes(shown))
+        # From here on, deleting Cinder's volume deletes the data. So whatever can be refused has come first.
+        self._api.post(path("volumes", shown["name"], "rename"), id=shown["id"], to=volume.name)
+        self._api.post(path("volumes", volume.name, "settings"), **identity(volume))
+
+    def _existing_volume(self, volume: objects.Volume, reference: Mapping[str, str]) -> Json:
+        if renamed := self._api.find(path("volumes", volume.name)):
+            return renamed
+        shown = existing.find(self._api, reference, "volumes")
+        if reason := existing.obstacle(shown):
+            raise exception.ManageExistingInvalidReference(existing_ref=reference, reason=reason)
+        return shown
+
+    def unmanage(self, volume: objects.Volume) -> None:
+        with contextlib.suppress(api.NotFound):
+            self._api.post(path("volumes", volume.name, "settings"), labels={LABEL: None, TENANT_LABEL: None})
+
+    def get_manageable_volumes(self, cinder_volumes: Any, *paging: Any) -> list[Json]:
+        return list(volume_utils.paginate_entries_list(existing.volumes(self._api), *paging))
+
+    def manage_existing_snapshot_get_size(self, snapshot: objects.Snapshot, existing_ref: Mapping[str, str]) -> int:
+        return existing.gibibytes(self._existing_snapshot(snapshot, existing_ref))
+
+    def manage_existing_snapshot(self, snapshot: objects.Snapshot, existing_ref: Mapping[str, str]) -> Json:
+        return {"provider_location": self._existing_snapshot(snapshot, existing_ref)["name"]}
+
+    def _existing_snapshot(self, snapshot: objects.Snapshot, reference: Mapping[str, str]) -> Json:
+        shown = existing.find(self._api, reference, "volumes", snapshot.volume_name, "snapshots")
+        siblings = objects.SnapshotList.get_all_for_volume(snapshot.obj_context.elevated(), snapshot.volume_id)
+        if any(it.id != snapshot.id and snapshot_name(it) == shown["name"] for it in siblings):
+            raise exception.ManageExistingInvalidReference(existing_ref=reference, reason="already managed")
+        return shown
+
+    def unmanage_snapshot(self, snapshot: objects.Snapshot) -> None:
+        """Nothing in Holdfast marks it as Cinder's."""
+
+    def get_manageable_snapshots(self, cinder_snapshots: Any, *paging: Any) -> list[Json]:
+        managed = {(it.volume_name, snapshot_name(it)): it.id for it in cinder_snapshots}
+        return list(volume_utils.paginate_entries_list(existing.snapshots(self._api, managed), *paging))

@@ -1,0 +1,83 @@
+"""Nova's sequences of calls, with a plain NBD client as the guest."""
+
+import pytest
+from cinder import exception
+
+from holdfast_openstack import api
+
+
+def nova(host, instance="vm"):
+    return {"host": f"hv{host}", "holdfast": {"gateway": f"gateway{host}", "instance": instance}}
+
+
+def attached(cluster, volume):
+    return [(it["gateway"], it["state"]) for it in cluster.show(volume)["attachments"]]
+
+
+def test_a_migration_is_cancelled_and_then_made_with_its_unflushed_writes(cinder, cluster):
+    driver, volume = cinder.driver, cinder.volume()
+    assert driver.initialize_connection(volume, nova(2)) == driver.initialize_connection(volume, nova(2))
+    with cinder.open(volume, nova(2)) as source:
+        driver.initialize_connection(volume, nova(3))
+        driver.terminate_connection(volume, nova(3))
+        driver.remove_export(cinder.context, volume)
+        source.put(b"old")
+        destination = cinder.open(volume, nova(3))
+        assert attached(cluster, volume) == [("gateway2", "active"), ("gateway3", "incoming")]
+        assert destination.get() == b"old"
+    for _ in range(2):
+        driver.terminate_connection(volume, nova(2))
+        assert attached(cluster, volume) == [("gateway3", "active")]
+    with destination:
+        destination.put(b"new")
+    driver.terminate_connection(volume, nova(3))
+    assert cinder.read(volume) == b"new"
+
+
+def test_nobody_else_gets_or_ends_a_guests_attachment(cinder, cluster):
+    volume = cinder.volume()
+    with cinder.open(volume, nova(2)) as guest:
+        for other in (nova(2, "other"), nova(3, "other"), {"host": "gateway2"}):
+            with pytest.raises(api.Conflict, match="in use"):
+                cinder.driver.initialize_connection(volume, other)
+            cinder.driver.terminate_connection(volume, other, force=True)
+        with pytest.raises(exception.VolumeIsBusy):
+            cinder.driver.delete_volume(volume)
+        guest.put(b"new")
+    assert attached(cluster, volume) == [("gateway2", "active")]
+
+
+def test_a_forced_detach_ends_both_sides_of_a_migration_but_not_an_operators_attachment(cinder, cluster):
+    volume = cinder.volume()
+    for host in (2, 3):
+        cinder.driver.initialize_connection(volume, nova(host))
+    cinder.driver.terminate_connection(volume, None)
+    assert attached(cluster, volume) == []
+    cluster.run(f"volume attach {volume.name}")
+    cinder.driver.terminate_connection(volume, None)
+    with pytest.raises(exception.VolumeIsBusy):
+        cinder.driver.delete_volume(volume)
+
+
+def test_a_volume_that_a_dead_service_left_attached_can_be_deleted(cinder, cluster):
+    volume = cinder.volume()
+    cinder.driver.initialize_connection(volume, {"host": "gateway1"})
+    cinder.driver.delete_volume(volume)
+    assert volume.name not in cluster.run("volume list")
+
+
+def test_a_dead_host_loses_its_volumes_and_gets_no_more(cinder, cluster):
+    volume, other = cinder.volume(), cinder.volume()
+    with cinder.open(volume, nova(3)) as guest:
+        guest.put(b"old")
+    cluster.run("local power-cut gateway3")
+    try:
+        cinder.driver.terminate_connection(volume, nova(3))
+        assert cluster.show(volume)["deposed"] == []
+        with cinder.open(volume, nova(2)) as guest:
+            assert guest.get() == b"old"
+        with pytest.raises(api.Unavailable, match="gateway gateway3 to serve"):
+            cinder.new_driver(holdfast_timeout=7).initialize_connection(other, nova(3))
+        assert attached(cluster, other) == []
+    finally:
+        cluster.run("local start")

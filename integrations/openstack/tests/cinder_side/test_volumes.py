@@ -1,0 +1,216 @@
+"""Each call is made twice, since Cinder may repeat any."""
+
+import subprocess
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from cinder import exception, objects
+from cinder.db import api as db
+from cinder.image import image_utils
+from cinder.volume import group_types
+
+from holdfast_openstack import api
+
+GIB = 1 << 30
+PAGING = (None, 1000, 0, ["reference"], ["asc"])
+
+
+def twice(call, *arguments):
+    first = call(*arguments)
+    assert call(*arguments) == first
+    return first
+
+
+def test_a_volume_is_made_grown_and_purged(cinder, cluster):
+    volume = cinder.record()
+    twice(cinder.driver.create_volume, volume)
+    twice(cinder.driver.extend_volume, volume, 3)
+    shown = cluster.show(volume)
+    assert (shown["size_bytes"], shown["project"], shown["serial"]) == (3 * GIB, "openstack", volume.id[:20])
+    twice(cinder.driver.delete_volume, volume)
+    assert volume.name not in cluster.run("volume list") + cluster.run("trash list")
+
+
+def test_a_delete_can_go_to_the_trash(cinder, cluster):
+    volume = cinder.volume(b"old")
+    twice(cinder.new_driver(holdfast_purge=False).delete_volume, volume)
+    cluster.run(f"volume undelete {volume.name}")
+    assert cinder.read(volume) == b"old"
+
+
+def test_a_snapshot_is_cloned_reverted_to_and_deleted_under_its_clone(cinder, cluster):
+    volume = cinder.volume(b"old")
+    snapshot, clone = cinder.snapshot_record(volume), cinder.record(size=2)
+    twice(cinder.driver.create_snapshot, snapshot)
+    cinder.write(volume, b"new")
+    twice(cinder.driver.create_volume_from_snapshot, clone, snapshot)
+    for _ in range(2):
+        cinder.driver.revert_to_snapshot(cinder.context, volume, snapshot)
+        assert cinder.read(volume) == b"old"
+        cinder.write(volume, b"new")
+    twice(cinder.driver.delete_snapshot, snapshot)
+    cinder.driver.delete_volume(volume)
+    assert (cinder.read(clone), cluster.show(clone)["size_bytes"]) == (b"old", 2 * GIB)
+
+
+def test_clones_of_clones_have_no_limit(cinder, cluster):
+    volume = cinder.volume(b"old")
+    for _ in range(7):
+        source, volume = volume, cinder.record()
+        twice(cinder.driver.create_cloned_volume, volume, source)
+        assert cluster.show(source)["snapshots"] == 0
+    assert cinder.read(volume) == b"old"
+
+
+def test_a_cached_images_clones_share_a_snapshot_until_it_is_written(cinder, cluster):
+    image, clones = cinder.volume(b"old", project_id="internal"), [cinder.record() for _ in range(51)]
+    with ThreadPoolExecutor(50) as threads:
+        list(threads.map(lambda it: cinder.driver.create_cloned_volume(it, image), clones[:50]))
+    assert [it["clone_count"] for it in cluster.ask(f"snapshot list {image.name}")] == [50]
+    cinder.write(image, b"new")
+    cinder.driver.create_cloned_volume(clones[50], image)
+    cinder.driver.delete_volume(image)
+    assert [cinder.read(it) for it in clones[49:]] == [b"old", b"new"]
+
+
+def test_limits_follow_the_type_and_the_size(cinder, cluster):
+    def limits(volume):
+        return {key: value for key, value in cluster.show(volume)["limits"].items() if value}
+
+    volume = cinder.volume(volume_type_id=cinder.type(total_iops_sec="500", total_iops_sec_max="900", burst_seconds="7"))
+    assert limits(volume) == {"iops": 500, "burst_iops": 900, "burst_seconds": 7}
+    cinder.driver.create_cloned_volume(clone := cinder.record(), volume)
+    assert limits(clone) == {}
+    scaled = cinder.type(total_iops_sec_per_gb="100", total_iops_sec_per_gb_min="150", total_iops_sec_max="450")
+    assert cinder.driver.retype(cinder.context, volume, {"id": scaled}, {}, {})
+    assert limits(volume) == {"iops": 150}
+    volume.volume_type_id = scaled
+    for size, iops in [(3, 300), (9, 450)]:
+        cinder.driver.extend_volume(volume, size)
+        assert limits(volume) == {"iops": iops}
+    assert limits(cinder.volume(volume_type_id=cinder.type(consumer="front-end", total_iops_sec="500"))) == {}
+
+
+@pytest.mark.parametrize(("qos", "why"), [({"read_iops_sec": "5"}, "cannot enforce"), ({"total_iops_sec": "5k"}, "5k")])
+def test_a_limit_that_cannot_be_enforced_is_refused(cinder, qos, why):
+    with pytest.raises(exception.InvalidQoSSpecs, match=why):
+        cinder.volume(volume_type_id=cinder.type(**qos))
+
+
+def test_capacity_is_the_clusters(cinder, cluster):
+    before = cinder.driver.get_volume_stats(refresh=True)
+    cinder.volume(size=70)
+    after, project = cinder.driver.get_volume_stats(refresh=True), cluster.ask("project show openstack")
+    assert after["provisioned_capacity_gb"] == pytest.approx(before["provisioned_capacity_gb"] + 70)
+    assert 1 < after["free_capacity_gb"] <= after["total_capacity_gb"] < 2
+    assert after["free_capacity_gb"] == pytest.approx(project["room_bytes"] / GIB, abs=0.05)
+
+
+def test_a_group_is_snapshotted_and_cloned_at_one_instant_or_not_at_all(cinder, cluster):
+    kind = group_types.create(cinder.context, "joint", {"consistent_group_snapshot_enabled": "<is> True"})["id"]
+    volumes = [cinder.volume(it) for it in (b"one", b"two", b"off")]
+    for volume in volumes[:2]:
+        cinder.driver.initialize_connection(volume, {"host": "gateway2"})
+    snapshots = [cinder.snapshot_record(it) for it in volumes]
+
+    def new(cls):
+        return cls(cinder.context, id=str(uuid.uuid4()), group_type_id=kind)
+
+    _, updates = twice(cinder.driver.create_group_snapshot, cinder.context, new(objects.GroupSnapshot), snapshots)
+    first, second = (cluster.ask(f"snapshot list {it.name}")[0]["instant"] for it in volumes[:2])
+    assert first == second is not None
+    for snapshot, update in zip(snapshots, updates, strict=True):
+        snapshot.update(update)
+        cinder.driver.delete_snapshot(snapshot)
+
+    clones = [cinder.record(source_volid=it.id) for it in reversed(volumes)]
+    twice(cinder.driver.create_group_from_src, cinder.context, new(objects.Group), clones, None, None, None, volumes)
+    assert [cinder.read(it) for it in clones] == [b"off", b"two", b"one"]
+
+    cinder.driver.initialize_connection(volumes[2], {"host": "gateway3"})
+    with pytest.raises(api.Error, match="gateway"):
+        cinder.driver.create_group_snapshot(cinder.context, new(objects.GroupSnapshot), snapshots)
+    assert [cluster.show(it)["snapshots"] for it in volumes] == [0, 0, 0]
+
+
+def test_an_existing_volume_and_its_snapshot_are_taken_over_only_once(cinder, cluster):
+    driver, volume, reference = cinder.driver, cinder.record(), {"source-name": "legacy"}
+
+    def refused(call, record, name, why):
+        with pytest.raises(exception.ManageExistingInvalidReference, match=why):
+            call(record, {"source-name": name})
+
+    def listed(call, name):
+        return next(it for it in call([], *PAGING) if it["reference"] == {"source-name": name})
+
+    cluster.run("volume create foreign --size 1G")
+    cluster.run("volume create legacy --size 1100M --project openstack")
+    subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 120 0 4k", cluster.run("volume uri legacy")], check=True)
+    cluster.run("snapshot create legacy@monday")
+    for name, why in [("legacy", "attached"), ("foreign", "nothing of that name"), ("a/../b?", "nothing"), ("", "give")]:
+        refused(driver.manage_existing, volume, name, why)
+    cluster.run("volume detach legacy")
+    assert listed(driver.get_manageable_volumes, "legacy")["safe_to_manage"]
+    assert driver.manage_existing_get_size(volume, reference) == 2
+    twice(driver.manage_existing, volume, reference)
+    assert (cinder.read(volume), cluster.show(volume)["size_bytes"]) == (b"xxx", 2 * GIB)
+    refused(driver.manage_existing, cinder.record(), volume.name, "already managed")
+    assert listed(driver.get_manageable_volumes, volume.name)["cinder_id"] == volume.id
+
+    assert listed(driver.get_manageable_snapshots, "monday")["source_reference"] == {"source-name": volume.name}
+    snapshot = cinder.snapshot_record(volume)
+    snapshot.update(twice(driver.manage_existing_snapshot, snapshot, {"source-name": "monday"}))
+    snapshot.save()
+    refused(driver.manage_existing_snapshot, cinder.snapshot_record(volume), "monday", "already managed")
+    driver.create_volume_from_snapshot(clone := cinder.record(size=2), snapshot)
+    assert cinder.read(clone) == b"xxx"
+
+    twice(driver.unmanage, volume)
+    driver.manage_existing(again := cinder.record(), {"source-name": volume.name})
+    assert cinder.read(again) == b"xxx"
+
+
+class Glance:
+    """A stand-in, with one raw image."""
+
+    def __init__(self, data):
+        self.data = data
+
+    def fetch_to_raw(self, context, service, image, file, *args, **kwargs):
+        Path(file).write_bytes(self.data)
+
+    def update(self, context, image, metadata, file, **kwargs):
+        self.data = file.read(len(self.data))
+
+
+@pytest.fixture
+def glance(monkeypatch):
+    glance = Glance(b"plain text" * 1024 + bytes(1 << 20))
+    monkeypatch.setattr(image_utils, "fetch_to_raw", glance.fetch_to_raw)
+    return glance
+
+
+def test_an_image_replaces_old_data_with_its_zeros_too_and_is_uploaded_while_attached(cinder, cluster, glance):
+    image, volume = glance.data, cinder.volume(b"x" * (2 << 20))
+    twice(cinder.driver.copy_image_to_volume, cinder.context, volume, glance, "image")
+    glance.data = bytes(len(image))
+    with cinder.open(volume, {"host": "gateway2"}):
+        twice(cinder.driver.copy_volume_to_image, cinder.context, volume, glance, {"id": "new", "disk_format": "raw"})
+    assert glance.data == image
+    assert cluster.show(volume)["snapshots"] == 0
+
+
+def test_an_encrypted_volume_opens_with_novas_passphrase(cinder, glance, tmp_path):
+    kind = cinder.type()
+    luks = {"provider": "luks", "cipher": "aes-xts-plain64", "key_size": 512, "control_location": "front-end"}
+    db.volume_type_encryption_create(cinder.context, kind, luks)
+    volume = cinder.volume(volume_type_id=kind, encryption_key_id=str(uuid.UUID(int=0)))
+    cinder.driver.copy_image_to_encrypted_volume(cinder.context, volume, glance, "image")
+    stored = cinder.read(volume, 4 << 20)
+    assert b"plain text" not in stored
+    (tmp_path / "stored").write_bytes(stored)
+    options = f"--object secret,id=k,data={'ab' * 32} --image-opts driver=luks,key-secret=k,file.filename=stored"
+    subprocess.run(["qemu-img", "convert", *options.split(), "plain"], check=True, cwd=tmp_path)
+    assert (tmp_path / "plain").read_bytes().startswith(glance.data)

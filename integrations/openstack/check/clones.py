@@ -29,7 +29,9 @@ def time_clones(cloud: Any, mebibytes: int) -> float:
 
     def make(count: int) -> float:
         began = time.monotonic()
-        stack.side_by_side(lambda _: cloud.block_storage.create_volume(size=1, name=image.id, image_id=image.id), range(count))
+        stack.side_by_side(
+            lambda _: cloud.block_storage.create_volume(size=1, name=image.id, image_id=image.id), range(count)
+        )
         eventually("the volumes", lambda: all(it.status in ("available", "error") for it in volumes()))
         return time.monotonic() - began
 

@@ -1,4 +1,8 @@
-"""Three hosts and a Holdfast cluster on one machine. A host is a root, a name, and a view of one gateway's sockets."""
+"""Three hosts and a Holdfast cluster on one machine.
+
+A host is a root, a name, a network namespace, and a view of one gateway's sockets. The controller shares its network
+with this process and with all of Holdfast's. Nothing joins them to the machine's own network.
+"""
 
 import json
 import os
@@ -54,6 +58,7 @@ def ask_holdfast(line: str) -> Any:
 class Host:
     def __init__(self, name: str, address: str, gateway: str) -> None:
         self.name, self.address, self.gateway, self.root = name, address, gateway, STATE / name
+        self._network = STATE / f"{name}.network"
         self._started: dict[str, subprocess.Popen[bytes]] = {}
 
     def make(self) -> None:
@@ -63,21 +68,50 @@ class Host:
         layers = f"lowerdir={INSTALLED / 'root'},upperdir={upper},workdir={work}"
         run("mount", "-t", "overlay", "-o", layers, "overlay", self.root)
         self._mount("/proc", "-t", "proc", "proc")
-        self._mount("/sys", "-t", "sysfs", "-o", "ro", "sysfs")
+        self._connect()
+        self.run("mount -t sysfs -o ro sysfs /sys")
         self._mount("/dev", "-t", "tmpfs", "-o", "mode=755", "dev")
-        run("cp", "-a", *(f"/dev/{it}" for it in ("null", "zero", "full", "random", "urandom", "tty")), self.root / "dev")
+        run(
+            "cp",
+            "-a",
+            *(f"/dev/{it}" for it in ("null", "zero", "full", "random", "urandom", "tty")),
+            self.root / "dev",
+        )
         self._mount("/dev/pts", "-t", "devpts", "-o", "ptmxmode=666", "devpts")
         self._mount("/dev/shm", "-t", "tmpfs", "shm")
+        (self.root / "dev/net").mkdir()
+        run("cp", "-a", "/dev/net/tun", self.root / "dev/net")
         for link, target in {"ptmx": "pts/ptmx", "fd": "/proc/self/fd", "stdin": "fd/0"}.items():
             (self.root / "dev" / link).symlink_to(target)
-        for shared in (VENV, HERE, CLUSTER / self.gateway, STATE / "instances"):
-            self._mount(str(shared), "--bind", shared)
+        for shared in (VENV, HERE, STATE / "instances"):
+            self.share(shared)
         shutil.copytree(VENV / "etc", self.root / "etc", dirs_exist_ok=True)
         shutil.copy(HOLDFAST, self.root / "usr/bin/holdfast")
         self.write("/etc/hosts", "127.0.0.1 localhost\n" + "".join(f"{it.address} {it.name}\n" for it in HOSTS))
 
+    def _connect(self) -> None:
+        """The controller must be made first."""
+        self._network.touch()
+        if self is CONTROLLER:
+            run("mount", "--bind", "/proc/self/ns/net", self._network)
+        else:
+            run("unshare", f"--net={self._network}", "true")
+        mac = f"02:00:00:00:00:{HOSTS.index(self):02}"
+        for line in (
+            "link set lo up",
+            f"link add lan up address {mac} type bridge",
+            f"address add {self.address}/16 dev lan",
+        ):
+            self.run(f"ip {line}")
+        if self is not CONTROLLER:
+            self.run(f"ip link add uplink up master lan type veth peer name {self.name} netns {os.getpid()}")
+            run("ip", "link", "set", self.name, "up", "master", "lan")
+
     def _mount(self, place: str, *source: str | Path) -> None:
         run("mount", "--mkdir", *source, self.path(place))
+
+    def share(self, folder: Path) -> None:
+        self._mount(str(folder), "--bind", folder)
 
     def path(self, inside: str) -> Path:
         return self.root / inside.lstrip("/")
@@ -90,7 +124,16 @@ class Host:
     def command(self, line: str) -> list[str]:
         environment = ["env", "-i", f"PATH={VENV}/bin:/usr/sbin:/usr/bin", "HOME=/root", "LANG=C.UTF-8"]
         inside = ["sh", "-c", f"hostname {self.name} && exec {line}"]
-        return ["unshare", "--uts", "chroot", str(self.root), *environment, *inside]
+        return [
+            "nsenter",
+            f"--net={self._network}",
+            "unshare",
+            "--uts",
+            "chroot",
+            str(self.root),
+            *environment,
+            *inside,
+        ]
 
     def run(self, line: str) -> str:
         return run(*self.command(line))
@@ -116,6 +159,6 @@ class Host:
         shutil.rmtree(self.path("/run/libvirt"))
 
 
-CONTROLLER = Host("controller", "127.0.0.10", "gateway1")
-COMPUTES = [Host("hv1", "127.0.0.11", "gateway2"), Host("hv2", "127.0.0.12", "gateway3")]
+CONTROLLER = Host("controller", "10.99.0.10", "gateway1")
+COMPUTES = [Host("hv1", "10.99.0.11", "gateway2"), Host("hv2", "10.99.0.12", "gateway3")]
 HOSTS = [CONTROLLER, *COMPUTES]

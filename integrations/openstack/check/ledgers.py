@@ -103,13 +103,17 @@ class Story:
         for guest in self.guests:
             for volume in guest.volumes:
                 action = {"os-extend": {"new_size": 2}}
-                self.cloud.block_storage.post(f"/volumes/{volume}/action", json=action, microversion="3.42").raise_for_status()
+                self.cloud.block_storage.post(
+                    f"/volumes/{volume}/action", json=action, microversion="3.42"
+                ).raise_for_status()
             # An encrypted volume's header takes under 2 MiB.
             guest.await_more("bytes", [2 * GIB - 1, 2 * GIB - 1, 2 * GIB - (2 << 20)])
         self.survived("growing from 1 to 2 GiB, which they saw")
 
     def cut_storage(self) -> None:
-        holdfast("local power-cut " + " ".join(it["name"] for it in ask_holdfast("local ps") if it["role"] != "gateway"))
+        holdfast(
+            "local power-cut " + " ".join(it["name"] for it in ask_holdfast("local ps") if it["role"] != "gateway")
+        )
         time.sleep(3)
         stalled = [it.last("saved") for it in self.guests]
         time.sleep(3)
@@ -144,7 +148,9 @@ class Story:
         stack.start_compute(self.other)
         # Nova refuses this until that host has cleared up.
         up = {"forced_down": False}
-        eventually("its return", lambda: self.cloud.compute.put(f"/os-services/{service.id}", json=up, microversion="2.53").ok)
+        eventually(
+            "its return", lambda: self.cloud.compute.put(f"/os-services/{service.id}", json=up, microversion="2.53").ok
+        )
 
     def suspend(self) -> None:
         self.each(lambda it: self.cloud.compute.suspend_server(it.id))

@@ -13,13 +13,13 @@ APIS = {
     "barbican": ("key-manager", 9311, "", "barbican.wsgi.api"),
     "cinder": ("block-storage", 8776, "/v3", "cinder.wsgi.api"),
     "nova": ("compute", 8774, "/v2.1", "nova.wsgi.osapi_compute"),
-    "neutron": ("network", 9696, "", "neutron_stub"),
+    "neutron": ("network", 9696, "", "neutron.wsgi.api"),
 }
 
 
 def url(service: str) -> str:
     _, port, path, _ = APIS[service]
-    return f"http://127.0.0.1:{port}{path}"
+    return f"http://{CONTROLLER.address}:{port}{path}"
 
 
 def login(user: str, project: str) -> dict[str, object]:
@@ -41,7 +41,7 @@ def ini(*layers: Sections) -> str:
 
 SERVICE = {"auth_type": "password", **login("service", "service")}
 COMMON: Sections = {
-    "DEFAULT": {"transport_url": "rabbit://guest:guest@127.0.0.1/", "rpc_response_timeout": 180},
+    "DEFAULT": {"transport_url": "rabbit://guest:guest@controller/", "rpc_response_timeout": 180},
     "keystone_authtoken": {
         **SERVICE,
         "www_authenticate_uri": url("keystone"),
@@ -72,14 +72,22 @@ GLANCE: Sections = {
     "paste_deploy": {"flavor": "keystone"},
     "glance_store": {"default_backend": "file"},
     "file": {"filesystem_store_datadir": "/var/lib/glance"},
+    # The guest's disk has no partition table.
+    "image_format": {"require_image_format_match": False, "gpt_safety_checks_nonfatal": "mbr"},
 }
 BARBICAN: Sections = {
     "DEFAULT": {"host_href": url("barbican")},
     "database": database("barbican"),
     "simple_crypto_plugin": {"kek": "A" * 43 + "="},
 }
+NEUTRON: Sections = {
+    "DEFAULT": {"core_plugin": "ml2", "service_plugins": "router"},
+    "database": database("neutron"),
+    "nova": SERVICE,
+    "ml2": {"type_drivers": "local", "mechanism_drivers": "tap"},
+}
 NOVA: Sections = {
-    "DEFAULT": {"state_path": "/var/lib/nova", "my_ip": "127.0.0.1", "allow_resize_to_same_host": True},
+    "DEFAULT": {"state_path": "/var/lib/nova", "allow_resize_to_same_host": True},
     "placement": SERVICE,
     "neutron": SERVICE,
     "cinder": {**SERVICE, "catalog_info": "block-storage::publicURL"},
@@ -96,6 +104,10 @@ def nova_compute(host: Host) -> Sections:
             "compute_driver": "holdfast.Driver",
             # With one folder and one address, a cold migration needs no SSH.
             "instances_path": STATE / "instances",
+            "my_ip": "127.0.0.1",
+            "force_config_drive": True,
+            "vif_plugging_timeout": 0,
+            "vif_plugging_is_fatal": False,
             "disk_allocation_ratio": 10,
             "shutdown_timeout": 0,
             "block_device_allocate_retries_interval": 1,
@@ -164,12 +176,19 @@ def tempest(images: list[str], flavors: list[str]) -> Sections:
         "identity": {"uri_v3": url("keystone")},
         "service-clients": {"http_timeout": 240},
         "service_available": {"neutron": True, "cinder": True, "swift": False, "barbican": True},
-        "validation": {"run_validation": False},
+        "validation": {
+            "connect_method": "fixed",
+            "network_for_ssh": "lan",
+            "image_ssh_user": "root",
+            "image_alt_ssh_user": "root",
+        },
+        "network-feature-enabled": {"floating_ips": False},
         "compute": {
             "image_ref": images[0],
             "image_ref_alt": images[1],
             "flavor_ref": flavors[0],
             "flavor_ref_alt": flavors[1],
+            "fixed_network_name": "lan",
             "min_compute_nodes": 2,
             **waits,
         },

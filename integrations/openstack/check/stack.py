@@ -13,7 +13,7 @@ from . import settings
 from .hosts import CLUSTER, COMPUTES, CONTROLLER, HERE, HOSTS, LOGS, STATE, Host, eventually, holdfast, run, say
 from .settings import APIS, COMMON, PASSWORD, ini, url
 
-DATABASES = ["keystone", "placement", "glance", "barbican", "cinder", "nova", "nova_api", "nova_cell0"]
+DATABASES = ["keystone", "placement", "glance", "barbican", "neutron", "cinder", "nova", "nova_api", "nova_cell0"]
 NOVA = "env OS_NOVA_DISABLE_EVENTLET_PATCHING=true"
 QEMU_CONF = """
 user = "root"
@@ -54,12 +54,12 @@ def await_port(port: int) -> None:
 
 
 def start() -> None:
-    run("ip", "link", "set", "lo", "up")
     run("mount", "-t", "tmpfs", "state", STATE)
     run("mount", "-t", "tmpfs", "shm", "/dev/shm")
     (STATE / "instances").mkdir()
+    for host in HOSTS:
+        host.make()
     start_holdfast()
-    side_by_side(Host.make, HOSTS)
     start_databases()
     start_keystone()
     say("Holdfast, the databases and Keystone are up")
@@ -74,8 +74,11 @@ def start() -> None:
 
 def start_holdfast() -> None:
     run("mount", "--mkdir", "--bind", LOGS, CLUSTER / "logs")
+    racks = " ".join(f"--rack-address rack{it}={CONTROLLER.address}" for it in (1, 2, 3))
     naps = "--set server.poll=0s --set gateway.poll=0s"
-    holdfast(f"local up --dir {CLUSTER} --detach --gateways 3 --drive-kind sim --drive-size 8G {naps}")
+    holdfast(f"local up --dir {CLUSTER} --detach --gateways 3 --drive-kind sim --drive-size 8G {naps} {racks}")
+    for host in HOSTS:
+        host.share(CLUSTER / host.gateway)
     for project in ("holdfast", "second"):
         holdfast(f"project create {project}")
         holdfast(f"credential issue project {project} --project {project}")
@@ -86,6 +89,7 @@ def start_databases() -> None:
     files = "--socket=/run/db --pid-file=/run/db.pid"
     CONTROLLER.start("mariadb", f"mariadbd --user=root {files} --skip-grant-tables --max-connections=999 {quick}")
     CONTROLLER.start("memcached", "memcached -u root -l 127.0.0.1")
+    CONTROLLER.write("/etc/rabbitmq/rabbitmq.conf", "loopback_users = none\n")
     no_spinning = "RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS='+S 2 +sbwt none +sbwtdcpu none +sbwtdio none'"
     CONTROLLER.start("rabbitmq", f"env {no_spinning} /usr/lib/rabbitmq/bin/rabbitmq-server")
     await_port(3306)
@@ -96,15 +100,15 @@ def serve(service: str) -> None:
     _, port, _, module = APIS[service]
     # Barbican's first requests race to load its policy.
     threads = 1 if service == "barbican" else 16
-    # Services read the command line as they are imported, so waitress must have none.
-    options = f"host='127.0.0.1', port={port}, threads={threads}, connection_limit=900, max_request_body_size=1 << 40"
-    program = f"import {module} as app, waitress; waitress.serve(app.application, {options})"
-    native = "OS_CINDER_DISABLE_EVENTLET_PATCHING=true"
-    CONTROLLER.start(f"{service}-api", f'{NOVA} {native} PYTHONPATH={HERE}/stand_ins python -B -c "{program}"')
+    environment = f"{NOVA} OS_CINDER_DISABLE_EVENTLET_PATCHING=true PYTHONPATH={HERE}/stand_ins"
+    options = f"--config /etc/gunicorn.py --bind :{port} --threads {threads} --keep-alive 0 --timeout 0"
+    CONTROLLER.start(f"{service}-api", f"{environment} python -B -m gunicorn {options} {module}")
     await_port(port)
 
 
 def start_keystone() -> None:
+    # Services read the command line as they are imported.
+    CONTROLLER.write("/etc/gunicorn.py", "import sys\ndef post_fork(server, worker): del sys.argv[1:]\n")
     CONTROLLER.write("/etc/keystone/keystone.conf", ini(settings.KEYSTONE))
     owner = "--keystone-user root --keystone-group root"
     steps = ["db_sync", f"fernet_setup {owner}", f"credential_setup {owner}"]
@@ -132,6 +136,8 @@ def configure_controller() -> None:
     CONTROLLER.write("/etc/placement/placement.conf", ini(COMMON, settings.PLACEMENT))
     CONTROLLER.write("/etc/glance/glance-api.conf", ini(COMMON, settings.GLANCE))
     CONTROLLER.write("/etc/barbican/barbican.conf", ini(COMMON, settings.BARBICAN))
+    CONTROLLER.write("/etc/neutron/neutron.conf", ini(COMMON, settings.NEUTRON))
+    CONTROLLER.write("/etc/neutron/plugins/ml2/ml2_conf.ini", "")
     CONTROLLER.write("/etc/nova/nova.conf", ini(COMMON, settings.NOVA, settings.NOVA_CONTROLLER))
     CONTROLLER.run("mkdir -p /var/lib/nova /var/lib/cinder/backup")
 
@@ -144,13 +150,13 @@ def start_controller() -> None:
         "barbican": ["db upgrade"],
         "cinder": ["db sync"],
         "nova": ["api_db sync", "cell_v2 map_cell0", "cell_v2 create_cell --name cell1", "db sync"],
-        "neutron": [],
+        "neutron-db": ["--config-file /etc/neutron/neutron.conf upgrade heads"],
     }
 
     def bring_up(service: str) -> None:
         for step in schemas[service]:
             CONTROLLER.run(f"{service}-manage {step}")
-        serve(service)
+        serve(service.removesuffix("-db"))
 
     await_port(5672)
     side_by_side(bring_up, schemas)
@@ -171,6 +177,7 @@ def configure_compute(host: Host) -> None:
 
 
 def start_compute(host: Host) -> None:
+    host.start("plug-taps", f"{HERE}/stand_ins/plug-taps")
     host.start("virtlogd", "virtlogd")
     host.start("libvirtd", "libvirtd --listen")
     eventually("libvirt", host.path("/run/libvirt/libvirt-sock").exists)
@@ -184,6 +191,11 @@ def furnish() -> None:
     for name, memory in {"small": 192, "larger": 256, "vhost-user": 192}.items():
         flavor = cloud.compute.create_flavor(name=name, id=name, ram=memory, vcpus=1, disk=1)
     cloud.compute.create_flavor_extra_specs(flavor, {"holdfast:vhost_user": "true"})
+    network = cloud.network.create_network(name="lan", is_shared=True)
+    pool = {"start": "10.99.1.1", "end": "10.99.254.254"}
+    cloud.network.create_subnet(
+        network_id=network.id, ip_version=4, cidr="10.99.0.0/16", allocation_pools=[pool], is_dhcp_enabled=False
+    )
     cloud.block_storage.create_type(name="holdfast", extra_specs={"volume_backend_name": "holdfast"})
     cloud.block_storage.update_quota_set(cloud.current_project_id, volumes=-1)
 
@@ -197,4 +209,6 @@ def furnish() -> None:
 
 def upload(cloud: Any, name: str, file: str) -> Any:
     with CONTROLLER.path(file).open("rb") as data:
-        return cloud.image.create_image(name, data=data, disk_format="raw", container_format="bare", visibility="public")
+        return cloud.image.create_image(
+            name, data=data, disk_format="raw", container_format="bare", visibility="public"
+        )

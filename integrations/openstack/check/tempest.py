@@ -7,13 +7,11 @@ import subprocess
 from . import settings, stack
 from .hosts import CONTROLLER, HERE, LOGS, VENV, say
 
-TESTS = "|".join(
-    [
-        r"^tempest\.api\.volume",
-        r"^tempest\.api\.compute.*([Vv]olume|[Bb]dm|BlockDevice|block_device)",
-        r"^tempest\.scenario\.test_(volume|encrypted_cinder|stamp|shelve_instance.*volume)",
-        r"^cinder_tempest_plugin",
-    ]
+TESTS = (
+    r"^tempest\.api\.volume"
+    r"|^tempest\.api\.compute.*([Vv]olume|[Bb]dm|BlockDevice|block_device)"
+    r"|^tempest\.scenario.*volume"
+    r"|^cinder_tempest_plugin"
 )
 WORKERS = 8
 RESULT = re.compile(r"^\{\d+\} (?P<test>.+?)(?: \[[\d.]+s\])? \.\.\. (?P<outcome>ok|FAILED|SKIPPED):? ?(?P<why>.*)$")

@@ -104,7 +104,9 @@ class Api:
                 manager = self._managers[turn]
                 try:
                     if method != "GET" and "holdfast-seen" not in headers:
-                        headers["holdfast-seen"] = str(_ask(manager, tls, "GET", path("revision"), None, {})["revision"])
+                        headers["holdfast-seen"] = str(
+                            _ask(manager, tls, "GET", path("revision"), None, {})["revision"]
+                        )
                     return _ask(manager, tls, method, target, body, headers)
                 except Outdated:
                     # The caller is still waiting, so it still wants this.

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Format, Image, KeyFile, LUKS_HEADER_BYTES};
-use holdfast_manager::api::{Error, ErrorKind, NewVolume, SnapshotName, VolumeInfo, import_name};
+use holdfast_manager::api::{
+    Error, ErrorKind, NewVolume, SnapshotName, VolumeInfo, VolumeSettings, import_name,
+};
 use holdfast_map::AttachmentId;
 use holdfast_runtime::client::{Client, Deletion, Guest, Opening};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -38,7 +40,11 @@ pub fn create_encrypted(
         new.size_bytes > LUKS_HEADER_BYTES,
         "an encrypted volume must be larger than its header, which takes 2M"
     );
-    create_filled(client, new, timeout, |opening| key.format(&opening.attachment.uri.parse()?))
+    // Protection would keep a failed one from being cleared away.
+    let settings = VolumeSettings { protected: Some(new.protected), ..Default::default() };
+    let format = |opening: &Opening| key.format(&opening.attachment.uri.parse()?);
+    let volume = create_filled(client, NewVolume { protected: false, ..new }, timeout, format)?;
+    Ok(client.set(&volume.name, &settings)?)
 }
 
 /// `copy` is given a volume of zeros, under another name.

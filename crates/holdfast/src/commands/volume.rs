@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{Subcommand, ValueEnum};
 use holdfast_block::VolumeId;
-use holdfast_hypervisor::Monitor;
+use holdfast_hypervisor::{KeyFile, Monitor};
 use holdfast_manager::api::{
     Attach, ErrorKind, Listing, NewClone, NewLimits, NewVolume, SnapshotName, VolumeInfo,
     VolumeSettings, VolumeState,
@@ -16,7 +16,7 @@ use holdfast_map::{AttachmentId, CacheMode, RateLimits};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::{Client, Deletion, Opening};
 
-use super::hypervisor::GuestArgs;
+use super::hypervisor::{GuestArgs, parse_key_file};
 use super::project::{Owner, parse_label};
 use crate::listing::{print_json, print_table, word};
 use crate::units::{
@@ -50,6 +50,9 @@ enum Action {
         /// As `volume protect` does.
         #[arg(long)]
         protect: bool,
+        /// Make it for QEMU to encrypt, with the passphrase in this file. Its header takes 2M of the size.
+        #[arg(long, value_name = "FILE", value_parser = parse_key_file)]
+        key_file: Option<KeyFile>,
         #[command(flatten)]
         limits: Limits,
     },
@@ -292,7 +295,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         client.set(name, &VolumeSettings { protected: Some(on), ..Default::default() })
     };
     match action {
-        Action::Create { name, size, cache, limits, owner, protect } => {
+        Action::Create { name, size, cache, limits, owner, protect, key_file } => {
             let limits = NewLimits::from(limits).over(RateLimits::default());
             let new = NewVolume {
                 name,
@@ -302,7 +305,11 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
                 protected: protect,
                 ..owner.into()
             };
-            changed(client.create_volume(new)?, "Created")
+            let volume = match key_file {
+                Some(key) => super::images::create_encrypted(&client, &key, new, timeout)?,
+                None => client.create_volume(new)?,
+            };
+            changed(volume, "Created")
         }
         Action::Limit { name, limits } => {
             changed(client.limit(&name, limits.into())?, "Changed the limits of")

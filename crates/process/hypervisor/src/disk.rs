@@ -109,9 +109,14 @@ impl Disk {
             None => vec![("-blockdev", nbd(&node))],
             Some(key) => {
                 let (below, secret) = (format!("{node}-nbd"), format!("{node}-key"));
-                let luks =
-                    format!("driver=luks,node-name={node},file={below},key-secret={secret},{access}");
-                vec![("-object", key.object(&secret)), ("-blockdev", nbd(&below)), ("-blockdev", luks)]
+                let luks = format!(
+                    "driver=luks,node-name={node},file={below},key-secret={secret},{access}"
+                );
+                vec![
+                    ("-object", key.object(&secret)),
+                    ("-blockdev", nbd(&below)),
+                    ("-blockdev", luks),
+                ]
             }
         };
         let device = format!(
@@ -174,10 +179,17 @@ fn qemu_version() -> Option<(u32, u32)> {
 pub(crate) fn nbd_options(uri: &Uri) -> Vec<String> {
     let mut options = match &uri.address {
         Address::Unix(path) => {
-            vec!["server.type=unix".into(), format!("server.path={}", escape(&path.to_string_lossy()))]
+            vec![
+                "server.type=unix".into(),
+                format!("server.path={}", escape(&path.to_string_lossy())),
+            ]
         }
         Address::Tcp { host, port } => {
-            vec!["server.type=inet".into(), format!("server.host={host}"), format!("server.port={port}")]
+            vec![
+                "server.type=inet".into(),
+                format!("server.host={host}"),
+                format!("server.port={port}"),
+            ]
         }
     };
     options.push(format!("export={}", escape(&uri.export)));

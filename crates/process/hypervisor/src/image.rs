@@ -97,12 +97,17 @@ impl Image {
     }
 
     /// The volume must never have been written, since zeros are skipped unless they are to be encrypted.
-    pub fn import(&self, volume: &Uri, key: Option<&KeyFile>, progress: impl FnMut(f64)) -> Result<()> {
-        let mut command = convert(self.format, Format::Raw);
+    pub fn import(
+        &self,
+        volume: &Uri,
+        key: Option<&KeyFile>,
+        progress: impl FnMut(f64),
+    ) -> Result<()> {
+        let mut command = convert(self.format);
         command.args(["-n", "-W", "-t", "writeback"]).arg(&self.path);
         match key {
             Some(key) => key.format(volume).map(|()| command.args(key.target(volume)))?,
-            None => command.args(["--target-is-zero", &volume.to_string()]),
+            None => command.args(["-O", "raw", "--target-is-zero", &volume.to_string()]),
         };
         follow(&mut command, progress)?;
         ensure!(
@@ -140,15 +145,16 @@ pub fn export(volume: &Uri, path: &Path, format: Format, progress: impl FnMut(f6
     let folder = path.parent().context("that is no file's name")?;
     let partial = tempfile::Builder::new().prefix(".holdfast-export-").tempfile_in(folder);
     let partial = partial.with_context(|| format!("cannot write in {}", folder.display()))?;
-    follow(convert(Format::Raw, format).arg(volume.to_string()).arg(partial.path()), progress)?;
+    let mut command = convert(Format::Raw);
+    follow(command.args(["-O", format.name(), &volume.to_string()]).arg(partial.path()), progress)?;
     partial.as_file().sync_all()?;
     partial.persist_noclobber(&path)?;
     Ok(File::open(folder)?.sync_all()?)
 }
 
-fn convert(from: Format, to: Format) -> Command {
+fn convert(from: Format) -> Command {
     let mut command = Command::new("qemu-img");
-    command.args(["convert", "-p", "-f", from.name(), "-O", to.name()]);
+    command.args(["convert", "-p", "-f", from.name()]);
     command
 }
 

@@ -271,7 +271,9 @@ class Driver(driver.VolumeDriver):
     ) -> None:
         self._download(context, volume, image_service, image_id, images.Luks.of(context, volume))
 
-    def _download(self, context: Any, volume: objects.Volume, glance: Any, image: str, luks: images.Luks | None) -> None:
+    def _download(
+        self, context: Any, volume: objects.Volume, glance: Any, image: str, luks: images.Luks | None
+    ) -> None:
         with image_utils.temporary_file() as file:
             block = self.configuration.volume_dd_blocksize
             image_utils.fetch_to_raw(context, glance, image, file, block, size=volume.size, run_as_root=False)

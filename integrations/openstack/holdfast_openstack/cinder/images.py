@@ -43,7 +43,9 @@ def write(file: str, uri: str, luks: Luks | None) -> None:
     layer = "driver=luks,key-secret=key" if luks else "driver=raw"
     target = f"{layer},file.driver=nbd,file.server.type=unix,file.server.path={socket},file.export={export}"
     options = ("-n", "-W", "-t", "writeback", "-f", "raw", "--target-image-opts")
-    _qemu_img("convert", *(SECRET if luks else ()), *options, file, target, passphrase=luks.passphrase if luks else None)
+    _qemu_img(
+        "convert", *(SECRET if luks else ()), *options, file, target, passphrase=luks.passphrase if luks else None
+    )
 
 
 def read(uri: str, file: str) -> None:

@@ -23,7 +23,7 @@ PLAIN_DISK = ("disk", "virtio", "512")
 
 class NbdDisk(config.LibvirtConfigGuestDisk):
     def __init__(self, usual: config.LibvirtConfigGuestDisk, address: Address) -> None:
-        vars(self).update(vars(usual))
+        self.__dict__.update(vars(usual))
         self.source_type, self.source_protocol, self.source_name = "network", "nbd", address["export"]
         self.address = address
         if self.source_device == "disk":
@@ -63,14 +63,23 @@ class VhostUserDisk(config.LibvirtConfigGuestDisk):
 class SharedMemory(config.LibvirtConfigGuestMemoryBacking):
     def __init__(self, usual: config.LibvirtConfigGuestMemoryBacking | None) -> None:
         super().__init__()
-        vars(self).update(vars(usual) if usual else {})
-        self.sharedaccess = True
+        self.__dict__.update(vars(usual) if usual else {})
 
     def format_dom(self) -> etree._Element:
-        backing = super().format_dom()
-        if not self.filesource:
-            etree.SubElement(backing, "source", type="memfd")
-        return backing
+        return _share(super().format_dom())
+
+
+def share_memory(domain: etree._Element) -> None:
+    backing = domain.find("memoryBacking")
+    _share(etree.SubElement(domain, "memoryBacking") if backing is None else backing)
+
+
+def _share(backing: etree._Element) -> etree._Element:
+    """Nova gives a source and an access mode only to memory that is backed by a file, and so is shared already."""
+    if backing.find("source") is None:
+        etree.SubElement(backing, "source", type="memfd")
+        etree.SubElement(backing, "access", mode="shared")
+    return backing
 
 
 def keep_verbatim(parsed: config.LibvirtConfigGuestDisk, disk: etree._Element) -> None:
@@ -79,17 +88,16 @@ def keep_verbatim(parsed: config.LibvirtConfigGuestDisk, disk: etree._Element) -
         parsed.format_dom = lambda: copy.deepcopy(disk)
 
 
-def redirect(domain: str, addresses: Iterable[Address]) -> str:
+def redirect(domain: etree._Element, addresses: Iterable[Address]) -> None:
     """Points a running guest's disks at its destination's attachments. Each stays the kind of disk that it is."""
-    root, by_volume = etree.fromstring(domain), {_attachment(it)["volume"]: it for it in addresses}
-    for disk in root.iterfind("devices/disk"):
+    by_volume = {_attachment(it)["volume"]: it for it in addresses}
+    for disk in domain.iterfind("devices/disk"):
         if address := by_volume.get(_volume_of(disk) or ""):
             if disk.get("type") == "vhostuser":
                 disk.find("source").set("path", _vhost_user_socket(address))
             else:
                 disk.find("source").set("name", address["export"])
                 disk.find("source/host").set("socket", address["socket"])
-    return str(etree.tostring(root, encoding="unicode"))
 
 
 def find(domain: str, address: Address) -> etree._Element | None:

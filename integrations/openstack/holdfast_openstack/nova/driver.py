@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 from typing import Any
 
+from lxml import etree
 from nova import exception, objects
 from nova.virt.libvirt import config, driver, migration
 from nova.virt.libvirt.volume import volume
@@ -60,11 +61,14 @@ def extend_nova() -> None:
         parse(self, xmldoc)
         disks.keep_verbatim(self, xmldoc)
 
-    # Nova finds a disk by its serial number. A vhost-user disk has none, and a swapped one has the old volume's.
     def get_updated_guest_xml(instance: Any, guest: Any, migrate_data: Any, *args: Any, **kwargs: Any) -> str:
         connections = [it.connection_info for it in migrate_data.bdms if it.connection_info]
-        domain = update(instance, guest, migrate_data, *args, **kwargs)
-        return disks.redirect(domain, [it["data"] for it in connections if is_ours(it)])
+        domain = etree.fromstring(update(instance, guest, migrate_data, *args, **kwargs))
+        # Nova finds a disk by its serial number. A vhost-user disk has none, and a swapped one has the old volume's.
+        disks.redirect(domain, [it["data"] for it in connections if is_ours(it)])
+        if shares_memory(instance.flavor):
+            disks.share_memory(domain)
+        return str(etree.tostring(domain, encoding="unicode"))
 
     config.LibvirtConfigGuestDisk.parse_dom = parse_dom
     migration.get_updated_guest_xml = get_updated_guest_xml
@@ -84,7 +88,9 @@ class Driver(driver.LibvirtDriver):
         guest: Guest = {"gateway": cfg.CONF.holdfast.gateway or cfg.CONF.host, "instance": instance.uuid}
         return {**super().get_volume_connector(instance), PROTOCOL: guest}
 
-    def extend_volume(self, context: Any, connection_info: Json, instance: objects.Instance, requested_size: int) -> None:
+    def extend_volume(
+        self, context: Any, connection_info: Json, instance: objects.Instance, requested_size: int
+    ) -> None:
         if not is_ours(connection_info):
             super().extend_volume(context, connection_info, instance, requested_size)
             return

@@ -7,14 +7,13 @@ from cinder import objects
 
 objects.register_all()
 
-from cinder import context  # noqa: E402
-from cinder.common import config  # noqa: E402
-from cinder.db import api as database  # noqa: E402
-from cinder.db import models  # noqa: E402
-from cinder.volume import configuration, qos_specs, volume_types  # noqa: E402
-
-from holdfast_openstack.cinder.connector import VolumeFile  # noqa: E402
-from holdfast_openstack.cinder.driver import Driver  # noqa: E402
+from cinder import context
+from cinder.common import config
+from cinder.db import api as database
+from cinder.db import models
+from cinder.volume import configuration, qos_specs, volume_types
+from holdfast_openstack.cinder.connector import VolumeFile
+from holdfast_openstack.cinder.driver import Driver
 
 
 class Disk(VolumeFile):
@@ -49,7 +48,9 @@ class Cinder:
         return made
 
     def record(self, **fields):
-        volume = objects.Volume(self.context, **{"size": 1, "project_id": "tenant", "volume_type_id": self.plain, **fields})
+        volume = objects.Volume(
+            self.context, **{"size": 1, "project_id": "tenant", "volume_type_id": self.plain, **fields}
+        )
         volume.create()
         return volume
 

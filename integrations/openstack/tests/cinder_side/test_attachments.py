@@ -2,7 +2,6 @@
 
 import pytest
 from cinder import exception
-
 from holdfast_openstack import api
 
 

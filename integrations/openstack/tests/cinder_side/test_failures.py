@@ -1,7 +1,6 @@
 """Managers that die, answers that are lost, and mistakes in cinder.conf."""
 
 import pytest
-
 from holdfast_openstack import api
 
 

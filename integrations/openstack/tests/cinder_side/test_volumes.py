@@ -10,7 +10,6 @@ from cinder import exception, objects
 from cinder.db import api as db
 from cinder.image import image_utils
 from cinder.volume import group_types
-
 from holdfast_openstack import api
 
 GIB = 1 << 30
@@ -79,7 +78,9 @@ def test_limits_follow_the_type_and_the_size(cinder, cluster):
     def limits(volume):
         return {key: value for key, value in cluster.show(volume)["limits"].items() if value}
 
-    volume = cinder.volume(volume_type_id=cinder.type(total_iops_sec="500", total_iops_sec_max="900", burst_seconds="7"))
+    volume = cinder.volume(
+        volume_type_id=cinder.type(total_iops_sec="500", total_iops_sec_max="900", burst_seconds="7")
+    )
     assert limits(volume) == {"iops": 500, "burst_iops": 900, "burst_seconds": 7}
     cinder.driver.create_cloned_volume(clone := cinder.record(), volume)
     assert limits(clone) == {}
@@ -149,7 +150,12 @@ def test_an_existing_volume_and_its_snapshot_are_taken_over_only_once(cinder, cl
     cluster.run("volume create legacy --size 1100M --project openstack")
     subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 120 0 4k", cluster.run("volume uri legacy")], check=True)
     cluster.run("snapshot create legacy@monday")
-    for name, why in [("legacy", "attached"), ("foreign", "nothing of that name"), ("a/../b?", "nothing"), ("", "give")]:
+    for name, why in [
+        ("legacy", "attached"),
+        ("foreign", "nothing of that name"),
+        ("a/../b?", "nothing"),
+        ("", "give"),
+    ]:
         refused(driver.manage_existing, volume, name, why)
     cluster.run("volume detach legacy")
     assert listed(driver.get_manageable_volumes, "legacy")["safe_to_manage"]

@@ -3,11 +3,10 @@
 from types import SimpleNamespace
 
 import pytest
-from lxml import etree
-from nova.virt.libvirt import config
-
 from holdfast_openstack.connection import address_of
 from holdfast_openstack.nova import disks, driver
+from lxml import etree
+from nova.virt.libvirt import config
 
 driver.extend_nova()
 
@@ -50,8 +49,8 @@ def test_a_disk_has_the_printed_settings_also_once_it_is_read_back_or_migrated(c
     assert facts(etree.fromstring(parsed.to_xml())) == facts(made)
 
     domain = f"<domain><devices>{etree.tostring(made).decode()}{etree.tostring(other).decode()}</devices></domain>"
-    (moved,) = etree.fromstring(disks.redirect(domain, [attach(cluster, name, "gateway2")]))
-    assert [facts(it) for it in moved] == [printed("gateway2"), facts(other)]
+    disks.redirect(moved := etree.fromstring(domain), [attach(cluster, name, "gateway2")])
+    assert [facts(it) for it in moved[0]] == [printed("gateway2"), facts(other)]
 
 
 @pytest.mark.parametrize(

@@ -153,7 +153,10 @@ pub fn run(plan: &Plan) -> Result<Report> {
     // On a plain volume, finding them shows that the search works.
     for text in PLAIN_TEXTS {
         let is_there = drives_hold(&trial.cluster, text)?;
-        ensure!(is_there != (plan.frontend == Frontend::Encrypted), "`{text}` is on a drive: {is_there}");
+        ensure!(
+            is_there != (plan.frontend == Frontend::Encrypted),
+            "`{text}` is on a drive: {is_there}"
+        );
     }
     trial.cluster.finish()?;
     Ok(report)

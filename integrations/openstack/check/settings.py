@@ -72,8 +72,6 @@ GLANCE: Sections = {
     "paste_deploy": {"flavor": "keystone"},
     "glance_store": {"default_backend": "file"},
     "file": {"filesystem_store_datadir": "/var/lib/glance"},
-    # The guest's disk has no partition table.
-    "image_format": {"require_image_format_match": False, "gpt_safety_checks_nonfatal": "mbr"},
 }
 BARBICAN: Sections = {
     "DEFAULT": {"host_href": url("barbican")},

@@ -27,7 +27,7 @@ def check(tests: str) -> None:
     log = LOGS / "tempest.log"
     say(f"Running Tempest. {log} shows how far it has got")
     with log.open("w") as file:
-        line = f"env -C /tempest PYTHONUNBUFFERED=1 stestr run --concurrency {WORKERS} --include-list tests"
+        line = f"env -C /tempest OS_LOG_CAPTURE=0 PYTHONUNBUFFERED=1 stestr run --concurrency {WORKERS} --include-list tests"
         status = subprocess.run(CONTROLLER.command(line), stdout=file, stderr=file, check=False).returncode
 
     results = [found for it in log.read_text().splitlines() if (found := RESULT.match(it))]

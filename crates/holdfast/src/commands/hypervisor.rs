@@ -7,32 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use holdfast_hypervisor::{Connection, Disk, Format, Image, KeyFile};
-use holdfast_manager::api::{NewVolume, SnapshotName};
+use holdfast_hypervisor::{Connection, Disk, Format, KeyFile};
+use holdfast_manager::api::SnapshotName;
 use holdfast_map::{AttachmentId, VolumeSpec};
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Guest};
 
 use super::images;
-use super::project::Owner;
 use crate::listing::{print_json, print_table};
-use crate::units::format_size;
 
 #[derive(Subcommand)]
 pub enum Action {
-    /// Make a volume from an image file. It gets its name once it is complete, and is left detached. Zeros take no space.
-    Import {
-        file: PathBuf,
-        name: String,
-        #[command(flatten)]
-        owner: Owner,
-        /// Encrypt it with the passphrase in this file. Its zeros then take space.
-        #[arg(long, value_name = "FILE", value_parser = parse_key_file)]
-        key_file: Option<KeyFile>,
-        /// [default: by the file's extension, .raw or .qcow2]
-        #[arg(long, value_enum)]
-        format: Option<FormatName>,
-    },
+    /// Make a volume from an image file, an NBD export or a pipe. It gets its name once it is complete, and is left
+    /// detached. Zeros take no space. Repeat an import from NBD or a pipe to resume it.
+    Import(super::import::Import),
     /// Copy a snapshot, or a volume that no guest is using, to a new sparse image file.
     Export {
         #[arg(value_name = "VOLUME[@NAME]")]
@@ -139,13 +127,7 @@ impl Action {
             Ok(Disk { connection, target, read_only, serial, is_named })
         };
         match self {
-            Self::Import { file, name, owner, key_file, format } => {
-                let image = Image::open(&file, choose(format, &file)?)?;
-                let new = NewVolume { name: name.clone(), ..owner.into() };
-                let volume = images::import(client, &image, key_file.as_ref(), new, timeout)?;
-                eprintln!("Imported {name} ({})", format_size(volume.size_bytes));
-                if json { print_json(&volume) } else { Ok(()) }
-            }
+            Self::Import(import) => import.run(client, timeout, json),
             Self::Export { name, file, format } => {
                 let format = choose(format, &file)?;
                 images::export(client, &name, (&file, format), timeout)?;
@@ -176,7 +158,7 @@ pub fn parse_key_file(text: &str) -> Result<KeyFile, String> {
     KeyFile::at(Path::new(text)).map_err(|error| format!("{error:#}"))
 }
 
-fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {
+pub fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {
     ensure!(
         file != Path::new("-"),
         "an image must be a file, and cannot go through a pipe. For a file named -, write ./-"

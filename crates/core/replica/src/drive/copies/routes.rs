@@ -190,7 +190,7 @@ impl Copies {
     fn disown_writes(&mut self, group: GroupId) {
         let store = &mut self.local.store;
         let kept = HardState { displaced: false.into(), ..HardState::load(store, group) };
-        let change = HardState { settled: Version::ZERO, ..kept }.as_change();
+        let change = HardState { settled: Version::ZERO, ..kept }.as_change(store.release());
         // A refusal means that the store has failed, which it reports by itself.
         let _ = store.submit(Entry { group, change, head: None });
     }

@@ -7,12 +7,13 @@
 //! answer are one step, taken at any later time or never, which covers delay, loss and silence.
 //! A message from a process that has since died needs no step of its own, because it could as well
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
-//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`] and [`answers`] to
+//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`], [`answers`] and [`councils`] to
 //! models of their own. So is [`attachments`], which alone takes some of its steps from the product.
 
 pub mod answers;
 pub mod attachments;
 pub mod catch_up;
+pub mod councils;
 pub mod erasure;
 mod peering;
 pub mod proofs;

@@ -16,6 +16,7 @@ mod permit;
 mod receipt;
 mod version;
 mod volume;
+mod vote;
 mod witness;
 
 pub use attachment_id::{AttachmentId, BadAttachmentId};
@@ -37,4 +38,5 @@ pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};
 pub use volume::{
     Backing, Baseline, CacheMode, Claim, Grant, Joint, RateLimits, Source, VolumeSpec,
 };
+pub use vote::{Share, Vote};
 pub use witness::{Term, Witness};

@@ -29,6 +29,7 @@ pub enum Map {
     ///
     /// Guests can then read old data if etcd has been restored from a copy, or if it later is and those
     /// drives return. It is refused if any drive or gateway that still runs has seen a later map.
+    /// If the cluster file has replaced most of the managers, it gives up the old ones too.
     Confirm,
 }
 

@@ -205,7 +205,7 @@ impl World {
             Endpoint::Manager(_) => {
                 let (config, key) = (self.managers_config.clone(), PermitKey::new([7; 32]));
                 let mut manager = Manager::new(now, config, key, entropy);
-                manager.expect_testimonies((0..MANAGERS).filter(|&other| other != pid));
+                manager.expect_managers(pid, (0..MANAGERS).map(|it| (it, format!("manager{it}"))));
                 Core::Manager(Box::new(manager))
             }
         });

@@ -93,6 +93,7 @@ pub enum FromManager {
     /// The config was still the current one in an etcd transaction that began after the request.
     Lease {
         request: LeaseRequest,
+        vote: holdfast_map::Vote,
         versions: VersionVector,
     },
     /// `start` is higher than any that this gateway's lanes were given before the request.
@@ -167,4 +168,7 @@ pub struct Testimony {
     pub process: u64,
     /// The newest version of the map that it has acted on.
     pub acted_on: Option<MapVersion>,
+    /// Digests of its own address, and of all the managers in its cluster file.
+    pub address: u64,
+    pub listed: u64,
 }

@@ -42,6 +42,8 @@ pub struct Orders {
     pub has_trash: bool,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
+    /// How much the sender counts towards endorsing a drop in `routes`.
+    pub vote: holdfast_map::Vote,
     /// Of the map that these come from. A drive obeys nothing unless that contains its own version.
     pub versions: VersionVector,
 }

@@ -87,6 +87,35 @@ pub(super) fn examine(view: View, config: &Config, status: &mut Status) {
     status.problems.extend(etcd_is_crowded(view, config));
     let mut all = status.managers.iter().chain(&status.etcd_members);
     status.control_plane_whole = status.map_current && !is_full && all.all(PeerStatus::is_ready);
+    if let Some(problem) = examine_council(view).filter(|_| status.map_current) {
+        status.problems.push(problem);
+        status.control_plane_whole = false;
+    }
+}
+
+fn examine_council(view: View) -> Option<Problem> {
+    let listed = Some(&view.fleet.listed.members).filter(|it| !it.is_empty())?;
+    let council = view.map.council.as_ref().filter(|it| it.lists() != [listed; 2])?;
+    let [members, next, named] = [&council.members, council.lists()[1], listed]
+        .map(|it| Vec::from_iter(it.values().map(String::as_str)).join(", "));
+    let (severity, remedy) = if !council.is_mostly_among(listed) {
+        let remedy = "Too few of them are in the file to agree to a change, so commands fail and no group \
+             fails over. Put them back, and change fewer at a time. If they are gone for good, run \
+             `holdfast map confirm`.";
+        (Severity::Critical, remedy)
+    } else {
+        let remedy = "The change is made once most of the old managers and most of the new run with the \
+             same file, and most servers run. Stop no other manager until `holdfast wait control-plane` \
+             succeeds.";
+        (Severity::Warning, remedy)
+    };
+    let what = match council.next {
+        Some(_) => format!("The managers are changing from those at {members} to those at {next}."),
+        None => format!(
+            "The cluster file lists other managers ({named}) than those whose word counts ({members})."
+        ),
+    };
+    Some(Problem { severity, what, remedy: remedy.to_owned() })
 }
 
 fn examine_managers(others: &[PeerStatus], status: &mut Status) {

@@ -74,7 +74,7 @@ impl Manager {
     pub(super) fn decide_once_vouched_for(&mut self, now: Time, call: Call) {
         // An intruder must be shut out now, and no map makes that wrong.
         let is_urgent = matches!(call.request, Request::Revoke { .. });
-        if is_urgent || needs_no_majority(&call.request) || self.testimonies.is_alone() {
+        if is_urgent || needs_no_majority(&call.request) || self.is_most_by_itself() {
             self.take_up(now, call);
         } else if self.answers.undecided.len() < MOST_UNDECIDED {
             self.answers.undecided.push_back((self.testimonies.call_for(now), call));

@@ -139,7 +139,7 @@ impl Manager {
     }
 
     /// Whether this manager may have helped the others to drop the survivor, under a map that it has
-    /// forgotten since. Whichever of them led would know, but the other need not have heard yet.
+    /// forgotten since, or an earlier council may have. Whichever of them led would know, but the other need not have heard yet.
     pub(super) fn may_have_endorsed_a_drop(
         &self,
         now: Time,
@@ -147,8 +147,10 @@ impl Manager {
         survivor: DriveId,
     ) -> bool {
         let rivals = rivals::of(self.view(now), group, |it| it == survivor);
+        let is_unheard_since = |at| !rivals::were_heard(self.view(now), &rivals, Some(at));
         rivals::could_fail_over(group, &rivals)
-            && rivals.iter().any(|it| self.confirmation.unheard.contains(it))
+            && (rivals.iter().any(|it| self.confirmation.unheard.contains(it))
+                || self.councils.changed_at().is_some_and(is_unheard_since))
     }
 
     pub(super) fn doubt_version(

@@ -67,7 +67,9 @@ impl Save {
 /// records that must be changed while half of the drives are dark. A rebuild of the map gathers the
 /// revocations of both sides of a fork, and drives and gateways describe themselves again.
 fn quorum_for(subject: Subject) -> Quorum {
-    match matches!(subject, Subject::Volume(_)) || Key::Electorate.subject() == Some(subject) {
+    let names_voters =
+        || [Key::Electorate, Key::Council].map(Key::subject).contains(&Some(subject));
+    match matches!(subject, Subject::Volume(_)) || names_voters() {
         true => Quorum::Read,
         false => Quorum::Write,
     }

@@ -141,6 +141,7 @@ impl Manager {
         if now >= self.upkeep.election_at && !self.map.groups.is_empty() {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
             batch.extend(self.plan_election(now));
+            batch.extend(self.plan_council(now));
             let gone = elections::found_gone_since_a_decision(self.view(now));
             batch.extend(elections::give_up(self.view(now), &gone));
         }

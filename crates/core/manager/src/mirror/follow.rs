@@ -238,6 +238,7 @@ impl Mirror {
             Record::Orphans(orphans) => self.insert_orphans(orphans),
             Record::PostedDeletes(posted) => self.posted_deletes = posted,
             Record::Unclaimed(ids) => self.unclaimed = ids,
+            Record::Council(council) => self.council = Some(council),
             Record::Electorate(electorate) => self.electorate = electorate,
             Record::Announcement => self.news.announcement = true,
             Record::Project(it) => drop(self.projects.insert(ProjectRecord::slot(&it.name), it)),

@@ -4,6 +4,7 @@
 //! [`Edit`] planned from it either finds the same records in etcd or does nothing.
 
 mod changes;
+mod council;
 mod deletes;
 mod deposed;
 mod electorate;
@@ -36,6 +37,7 @@ use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
 pub use changes::{Aspect, Topic};
+pub use council::{Council, Managers, address_digest};
 pub use deletes::Deleted;
 pub use deposed::Orphans;
 pub use electorate::{Electorate, Voter};
@@ -83,6 +85,7 @@ pub struct Mirror {
     pub posted_deletes: PostedDeletes,
     pub intents: BTreeMap<Subject, Intent>,
     /// Empty until just before the first groups are founded.
+    pub council: Option<Council>,
     pub electorate: Electorate,
     /// The one that an intent is about to put in its place.
     pub next_electorate: Option<Electorate>,
@@ -213,6 +216,7 @@ impl Mirror {
             Key::Orphans => Record::Orphans(self.orphans.clone()),
             Key::PostedDeletes => Record::PostedDeletes(self.posted_deletes.clone()),
             Key::Unclaimed => Record::Unclaimed(self.unclaimed.clone()),
+            Key::Council => Record::Council(self.council.clone().unwrap_or_default()),
             Key::Electorate => Record::Electorate(self.electorate.clone()),
             Key::Announcement => Record::Announcement,
             Key::Intent(subject) => Record::Intent(Box::new(self.intents[&subject].clone())),

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{
-    Deleted, Electorate, History, Intent, Notices, Orphans, ProjectRecord, SnapshotId, Tenancy,
-    Trashed,
+    Council, Deleted, Electorate, History, Intent, Notices, Orphans, ProjectRecord, SnapshotId,
+    Tenancy, Trashed,
 };
 
 const PREFIX: &str = "holdfast/";
@@ -54,6 +54,7 @@ pub enum Key {
     Project(u64),
     Tally(u64),
     ActiveRelease,
+    Council,
 }
 
 /// When a change is saved in the groups' catalogs, from which a lost map is rebuilt.
@@ -106,6 +107,8 @@ pub enum Record {
     Tally(u64),
     /// It only rises. A map without it is at release 2.
     ActiveRelease(Release),
+    /// Until a map has one, each manager goes by its cluster file.
+    Council(Council),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -285,7 +288,7 @@ impl Key {
             Self::Drive(_) | Self::Notices | Self::Revoked | Self::ScrubRound => Saving::Afterwards,
             Self::Deleted(_) => Saving::Afterwards,
             Self::Orphans => Saving::Afterwards,
-            Self::Project(_) | Self::ActiveRelease => Saving::First,
+            Self::Project(_) | Self::ActiveRelease | Self::Council => Saving::First,
             Self::Tally(_) => Saving::Never,
             Self::Group(_) | Self::Announcement | Self::Intent(_) => Saving::Never,
             Self::PostedDeletes => Saving::Never,
@@ -331,6 +334,7 @@ impl Key {
             ("orphans", "") => Self::Orphans,
             ("posted-deletes", "") => Self::PostedDeletes,
             ("unclaimed", "") => Self::Unclaimed,
+            ("council", "") => Self::Council,
             ("electorate", "") => Self::Electorate,
             ("announcement", "") => Self::Announcement,
             ("volume-intents", id) => Self::Intent(Subject::Volume(id.parse().ok()?)),
@@ -363,6 +367,7 @@ impl fmt::Display for Key {
             Self::Orphans => write!(f, "{PREFIX}orphans"),
             Self::PostedDeletes => write!(f, "{PREFIX}posted-deletes"),
             Self::Unclaimed => write!(f, "{PREFIX}unclaimed"),
+            Self::Council => write!(f, "{PREFIX}council"),
             Self::Electorate => write!(f, "{PREFIX}electorate"),
             Self::Announcement => write!(f, "{PREFIX}announcement"),
             Self::Intent(Subject::Volume(id)) => write!(f, "{PREFIX}volume-intents/{id}"),
@@ -394,6 +399,7 @@ impl Record {
             Self::Orphans(_) => Key::Orphans,
             Self::PostedDeletes(_) => Key::PostedDeletes,
             Self::Unclaimed(_) => Key::Unclaimed,
+            Self::Council(_) => Key::Council,
             Self::Electorate(_) => Key::Electorate,
             Self::Announcement => Key::Announcement,
             Self::Intent(intent) => Key::Intent(intent.subject),

@@ -35,6 +35,9 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::ActiveRelease(release) => *release > holdfast_format::Release::ONE,
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
         Record::RevisionBase(revision) | Record::Horizon(revision) => *revision < MOST_COUNTED,
+        Record::Council(council) => {
+            council.changes < MOST_COUNTED && council.lists().iter().all(|it| !it.is_empty())
+        }
         Record::Electorate(electorate) => electorate.announcement < MOST_COUNTED,
         Record::Notices(notices) => notices.first_unused_config < MOST_COUNTED_IN_32_BITS,
         Record::PostedDeletes(it) => it.revision < MOST_COUNTED,

@@ -262,6 +262,7 @@ fn status_names_a_copy_that_keeps_to_another_history() {
 #[test]
 fn a_manager_that_reaches_only_the_others_http_ports_says_so() {
     let mut world = World::healthy(3, 3, 1);
+    world.introduce_managers();
     let addresses = [0, 1, 2].map(|it| (Peer::Manager(it), format!("manager{it}")));
     world.managers[0].core.expect_peers(0, addresses.into());
     for are_reached in [true, false] {

@@ -7,6 +7,7 @@ mod attachments;
 mod balance;
 mod catalogs;
 mod copysets;
+mod councils;
 mod covers;
 mod duplicates;
 mod electorate;

@@ -185,7 +185,7 @@ fn take_over(their_managers: usize) -> (bool, bool) {
     (is_serving, may_read_alone(&mut world, 3 - their_managers..3, group, drive(5)))
 }
 
-fn may_read_alone(
+pub fn may_read_alone(
     world: &mut World,
     managers: Range<usize>,
     group: GroupId,
@@ -259,9 +259,7 @@ fn two_pairs_of_copies_do_not_each_go_on_with_half_of_the_managers() {
     let mut world = with_survivors_that_go_on(6, 6, 1);
     world.call(0, Request::PauseBalancer { paused: true }).unwrap();
     lose_manager(&mut world, 1);
-    for (own, other) in [(0, 2), (2, 0)] {
-        world.managers[own].core.expect_testimonies([other].into_iter());
-    }
+    [0, 2].into_iter().for_each(|own| world.list_managers(own, &[0, 2]));
     world.run(3);
     let has_two_here = |it: &GroupRecord| it.counted().filter(|&it| server(it) < 3).count() == 2;
     let mut group = world.groups().into_iter().find(has_two_here).unwrap();
@@ -312,7 +310,7 @@ fn drive(server: u64) -> DriveId {
     DriveId(server * 256)
 }
 
-fn server(drive: DriveId) -> usize {
+pub fn server(drive: DriveId) -> usize {
     drive.0 as usize / 256
 }
 
@@ -331,13 +329,13 @@ fn propose(
     world.tell(manager, from, ToManager::Propose(vec![proposal]));
 }
 
-fn lose_manager(world: &mut World, number: usize) {
+pub fn lose_manager(world: &mut World, number: usize) {
     let node = &mut world.managers[number];
     (node.is_mute, node.cut_from_etcd, node.is_walled_off) = (true, true, true);
     node.deaf_to = (0..world.servers.len()).collect();
 }
 
-fn is_stalled(world: &World, group: &GroupRecord) -> bool {
+pub fn is_stalled(world: &World, group: &GroupRecord) -> bool {
     let is_dark = |drive: DriveId| !world.servers[server(drive)].up;
     is_held(world, group) || group.awaited().any(is_dark)
 }

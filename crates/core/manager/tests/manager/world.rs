@@ -43,6 +43,7 @@ pub struct ManagerNode {
     pub is_walled_off: bool,
     /// The other managers get no testimony from it.
     pub is_mute: bool,
+    has_read_its_file: bool,
 }
 
 pub struct World {
@@ -58,6 +59,7 @@ pub struct World {
     /// The servers from this one on do not hear the others, and nor do the fork's managers.
     pub wall: Option<usize>,
     responses: BTreeMap<u64, Result<Response, api::Error>>,
+    cluster_files: BTreeMap<usize, Vec<usize>>,
     ticks: usize,
     calls: u64,
 }
@@ -81,6 +83,7 @@ impl ManagerNode {
             deaf_to: BTreeSet::new(),
             is_walled_off: false,
             is_mute: false,
+            has_read_its_file: false,
         }
     }
 
@@ -140,6 +143,7 @@ impl World {
             pongs: BTreeSet::new(),
             wall: None,
             responses: BTreeMap::new(),
+            cluster_files: BTreeMap::new(),
             ticks: 0,
             calls: 0,
         }
@@ -165,6 +169,11 @@ impl World {
     pub fn tick(&mut self) {
         self.now = self.now + TICK;
         self.ticks += 1;
+        for (own, machines) in self.cluster_files.clone() {
+            if self.managers.get(own).is_some_and(|it| !it.has_read_its_file) {
+                self.list_managers(own, &machines);
+            }
+        }
         let (near, far) = self.servers.split_at(self.wall.unwrap_or(0));
         let sides = [near, far].map(|it| BTreeSet::from_iter(it.iter().flat_map(Server::working)));
         for index in 0..self.servers.len() {
@@ -237,13 +246,23 @@ impl World {
 
     /// From now on the managers ask each other for their testimonies.
     pub fn introduce_managers(&mut self) {
-        for (own, node) in self.managers.iter_mut().enumerate() {
-            node.core.expect_testimonies((0..3).filter(|&other| other != own));
-        }
+        (0..self.managers.len()).for_each(|own| self.list_managers(own, &[0, 1, 2]));
         self.run(1);
     }
 
+    /// Gives one manager another cluster file, which outlasts its restarts. The last digit of each
+    /// machine is its manager's index.
+    pub fn list_managers(&mut self, own: usize, machines: &[usize]) {
+        let all = machines.iter().map(|&it| (it % 10, format!("manager{it}")));
+        self.managers[own].core.expect_managers(own, all);
+        self.managers[own].has_read_its_file = true;
+        self.cluster_files.insert(own, machines.to_vec());
+    }
+
     fn pass_between_managers(&mut self, from: usize, to: usize, message: Message) {
+        if to >= self.managers.len() {
+            return;
+        }
         let is_beyond = |it: usize| it == 2 || self.managers[it].shares_the_fork;
         let is_parted = self.wall.is_some() && is_beyond(from) != is_beyond(to);
         let is_muted = self.managers[from].is_mute && matches!(message, Message::Testimony { .. });

@@ -11,13 +11,13 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{GroupId, Time};
-use holdfast_map::{Dropped, ManagerId, ShardId};
+use holdfast_map::{Dropped, ManagerId, ShardId, Vote};
 use holdfast_wire::control::Orders;
 
+#[derive(Default)]
 pub struct Endorsements {
-    pub managers: usize,
     /// Each manager's last word.
-    sent: BTreeMap<(GroupId, ManagerId), Dropped>,
+    sent: BTreeMap<(GroupId, ManagerId), (Dropped, Vote)>,
     /// When the last ping was sent that each has answered on its present connection.
     answered: BTreeMap<ManagerId, Time>,
     /// When the last report was written. A ping goes with each.
@@ -25,10 +25,6 @@ pub struct Endorsements {
 }
 
 impl Endorsements {
-    pub fn new(managers: usize) -> Self {
-        Self { managers, sent: BTreeMap::new(), answered: BTreeMap::new(), reported: None }
-    }
-
     /// Gives the groups that it may be news for.
     pub fn handle_pong(&mut self, from: ManagerId, sent: Time) -> Vec<GroupId> {
         let answered = self.answered.get(&from).copied();
@@ -52,7 +48,7 @@ impl Endorsements {
             let is_ours = route.site(record.primary).is_some_and(|it| it.shard == me);
             self.sent.remove(&key);
             if let Some(dropped) = record.drop_to_endorse().filter(|_| is_ours) {
-                self.sent.insert(key, dropped);
+                self.sent.insert(key, (dropped, orders.vote));
                 news.push(record.id);
             }
         }
@@ -62,13 +58,8 @@ impl Endorsements {
     /// Every report after that of `reported` must show the drop.
     pub fn has(&self, group: GroupId, dropped: Dropped, reported: Option<Time>) -> bool {
         let words = self.sent.range((group, ManagerId(0))..=(group, ManagerId(u16::MAX)));
-        let words = words.filter(|&(_, &word)| word == dropped);
+        let words = words.filter(|(_, word)| word.0 == dropped);
         let has_outlived = |manager| self.answered.get(&manager).copied() >= reported;
-        words.filter(|(key, _)| has_outlived(key.1)).count() >= self.majority()
-    }
-
-    /// So many managers share one with any other set of as many.
-    pub fn majority(&self) -> usize {
-        self.managers / 2 + 1
+        Vote::are_most(words.filter(|(key, _)| has_outlived(key.1)).map(|(_, word)| word.1))
     }
 }

@@ -4,10 +4,10 @@
 //! still the current one. Any other primary needs a later config, which most managers have acted on. So
 //! its epoch began after that moment, even under another etcd.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use holdfast_block::Time;
-use holdfast_map::ManagerId;
+use holdfast_map::{ManagerId, Vote};
 use holdfast_wire::control::{LeaseRequest, ToManager};
 
 use crate::config::LEASE;
@@ -23,8 +23,7 @@ struct Question {
     nonce: u64,
     /// When it was first asked.
     since: Time,
-    granted_by: BTreeSet<ManagerId>,
-    needed: usize,
+    granted_by: BTreeMap<ManagerId, Vote>,
 }
 
 impl ManagerLease {
@@ -33,18 +32,17 @@ impl ManagerLease {
         let &mut Question { nonce, .. } = self.asking.get_or_insert_with(|| Question {
             nonce: cx.shared.nonce(),
             since: cx.now(),
-            granted_by: BTreeSet::new(),
-            needed: cx.shared.endorsements.majority(),
+            granted_by: BTreeMap::new(),
         });
         let (drive, group, config) = (cx.me(), cx.group(), cx.route.record.config);
         let request = LeaseRequest { drive, group, config, nonce };
         cx.shared.post.for_manager.push(ToManager::AskLease(request));
     }
 
-    pub fn handle_grant(&mut self, from: ManagerId, nonce: u64) {
+    pub fn handle_grant(&mut self, (from, vote): (ManagerId, Vote), nonce: u64) {
         let Some(question) = self.asking.as_mut().filter(|it| it.nonce == nonce) else { return };
-        question.granted_by.insert(from);
-        if question.granted_by.len() >= question.needed {
+        question.granted_by.insert(from, vote);
+        if Vote::are_most(question.granted_by.values().copied()) {
             self.confirmed = self.asking.take().map(|it| it.since);
         }
     }
@@ -66,14 +64,14 @@ mod tests {
             request.nonce
         };
         let first = ask(&mut it, &mut lease);
-        lease.handle_grant(ManagerId(0), first);
+        lease.handle_grant((ManagerId(0), Vote::one_of(3, 0)), first);
         it.shared.now = it.shared.now + LEASE;
         let second = ask(&mut it, &mut lease);
         for (manager, nonce) in [(2, first), (1, second), (1, second)] {
-            lease.handle_grant(ManagerId(manager), nonce);
+            lease.handle_grant((ManagerId(manager), Vote::one_of(3, 0)), nonce);
             assert_eq!(lease.confirmed, None);
         }
-        lease.handle_grant(ManagerId(2), second);
+        lease.handle_grant((ManagerId(2), Vote::one_of(3, 0)), second);
         assert_eq!(lease.confirmed, Some(it.shared.now));
     }
 }

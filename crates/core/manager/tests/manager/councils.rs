@@ -1,0 +1,175 @@
+//! The managers change, by any number at once, and there are never two majorities of them.
+
+use holdfast_manager::api::{MapRebuildState, Request};
+
+use crate::announcements::with_survivors_that_go_on;
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
+use crate::old_maps::{restart_managers, set_up};
+use crate::splits::{is_stalled, lose_manager, may_read_alone, server};
+use crate::world::{ManagerNode, World, assert_says, create};
+
+const SIZE: u64 = 1 << 30;
+const FIVE: [usize; 5] = [0, 1, 2, 3, 4];
+
+fn with_a_volume() -> World {
+    let mut world = World::healthy(3, 3, 1);
+    world.introduce_managers();
+    world.volume(0, create("db", SIZE, 1));
+    world.run(2);
+    world
+}
+
+/// Only they have the new cluster file.
+fn start_two_more(world: &mut World) {
+    for own in [3, 4] {
+        world.managers.push(ManagerNode::new(world.now));
+        world.list_managers(own, &FIVE);
+    }
+    world.run(3);
+}
+
+fn show() -> Request {
+    Request::Show { name: "db".into() }
+}
+
+fn grow() -> Request {
+    Request::Resize { name: "db".into(), size_bytes: 2 * SIZE }
+}
+
+fn answers_without(world: &mut World, mute: &[usize]) -> bool {
+    mute.iter().for_each(|&it| world.managers[it].is_mute = true);
+    let is_answered = world.call(0, show()).is_ok();
+    mute.iter().for_each(|&it| world.managers[it].is_mute = false);
+    is_answered
+}
+
+/// Managers from 2 on get a copy of etcd, and hear no server.
+fn fork(world: &mut World) {
+    world.managers[2].fork = Some(world.etcd.clone());
+    for node in &mut world.managers[2..] {
+        (node.shares_the_fork, node.deaf_to, node.is_walled_off) = (true, [0, 1, 2].into(), true);
+    }
+    world.wall = Some(3);
+}
+
+#[test]
+fn two_managers_added_at_once_make_no_second_majority() {
+    let mut world = with_a_volume();
+    start_two_more(&mut world);
+    fork(&mut world);
+    world.list_managers(2, &FIVE);
+    world.run(5);
+    world.volume(0, grow());
+    world.call(2, show()).expect_err("a stale answer");
+}
+
+/// Manager 1 is on another machine than the map says, and nobody knows whether the first still runs.
+#[test]
+fn nor_does_a_replacement_beside_the_machine_that_it_replaces() {
+    let mut world = with_a_volume();
+    world.managers[2].is_mute = true;
+    [0, 1].into_iter().for_each(|own| world.list_managers(own, &[0, 11, 2]));
+    world.run(3);
+    world.call(0, show()).unwrap_err();
+    assert_says(&world.status(0), "lists other managers");
+
+    world.managers[2].is_mute = false;
+    world.list_managers(2, &[0, 11, 2]);
+    world.run(3);
+    assert!(answers_without(&mut world, &[2]));
+}
+
+#[test]
+fn three_become_five_and_three_again_in_one_step_each() {
+    let mut world = with_a_volume();
+    start_two_more(&mut world);
+    assert!(!answers_without(&mut world, &[1, 2]) && answers_without(&mut world, &[2, 3, 4]));
+    (0..3).for_each(|own| world.list_managers(own, &FIVE));
+    world.run(3);
+    assert!(answers_without(&mut world, &[1, 2]) && !answers_without(&mut world, &[2, 3, 4]));
+    [3, 4].into_iter().for_each(|it| lose_manager(&mut world, it));
+    (0..3).for_each(|own| world.list_managers(own, &[0, 1, 2]));
+    world.run(3);
+    assert!(answers_without(&mut world, &[2]) && world.status(0).problems.is_empty());
+}
+
+#[test]
+fn a_change_that_could_not_end_is_not_begun() {
+    let mut world = with_a_volume();
+    (0..3).for_each(|own| world.list_managers(own, &[0, 1, 2, 3, 4, 5, 6]));
+    world.run(5);
+    world.volume(0, grow());
+}
+
+#[test]
+fn a_change_ends_only_once_most_of_the_old_members_follow_it() {
+    let mut world = with_a_volume();
+    start_two_more(&mut world);
+    (0..3).for_each(|own| world.list_managers(own, &FIVE));
+    let is_changing = |world: &World| {
+        let problems = world.managers[0].core.status(world.now).problems;
+        problems.iter().any(|it| it.what.contains("managers are changing"))
+    };
+    let before = world.etcd.revision();
+    while world.etcd.revision() == before {
+        world.tick();
+    }
+    [1, 2].into_iter().for_each(|it| lose_manager(&mut world, it));
+    world.run(5);
+    assert!(is_changing(&world));
+}
+
+/// Two of the old three may have endorsed a failover under another etcd, and three of the five not know.
+#[test]
+fn a_new_council_helps_no_survivor_whose_rivals_it_has_not_heard() {
+    let mut world = with_survivors_that_go_on(3, 12, 2);
+    start_two_more(&mut world);
+    let is_hit = |drive| [1, 2].contains(&server(drive));
+    let mut groups = world.groups().into_iter();
+    let group = groups.find(|it| it.counted().filter(|&it| is_hit(it)).count() == 2).unwrap();
+    let survivor = group.counted().find(|&it| !is_hit(it)).unwrap();
+    [1, 2].into_iter().for_each(|it| lose_manager(&mut world, it));
+    set_up(&mut world, |server| server != 1 && server != 2);
+    world.run(5);
+    world.managers[1] = ManagerNode::new(world.now);
+    [0, 1].into_iter().for_each(|own| world.list_managers(own, &FIVE));
+    world.run(20);
+    assert!(world.call(4, Request::List(Default::default())).is_ok());
+    assert!(is_stalled(&world, &world.groups()[group.id.0 as usize]));
+    assert!(!may_read_alone(&mut world, 0..5, group.id, survivor));
+}
+
+fn replace_every_machine(world: &mut World) {
+    (0..3).for_each(|own| world.list_managers(own, &[10, 11, 12]));
+    world.run(6);
+}
+
+#[test]
+fn managers_that_are_all_lost_are_given_up_by_an_operator() {
+    let mut world = with_a_volume();
+    restart_managers(&mut world);
+    replace_every_machine(&mut world);
+    world.call(0, show()).unwrap_err();
+    assert_says(&world.status(0), "holdfast map confirm");
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.volume(1, grow());
+}
+
+#[test]
+fn a_rebuild_keeps_the_council_unless_it_is_made_by_other_managers() {
+    let mut world = with_a_volume();
+    start_two_more(&mut world);
+    lose_etcd_and_managers(&mut world);
+    world.list_managers(0, &FIVE);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
+    [1, 2].into_iter().for_each(|it| lose_manager(&mut world, it));
+    world.run(5);
+    world.call(0, show()).unwrap_err();
+
+    world.managers.truncate(3);
+    lose_etcd_and_managers(&mut world);
+    replace_every_machine(&mut world);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
+    world.run(5);
+    world.volume(1, grow());
+}

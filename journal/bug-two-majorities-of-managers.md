@@ -1,0 +1,21 @@
+# Two managers added at once make a second majority
+
+**How it showed.** By reading, and then in `councils::two_managers_added_at_once…`. Three managers become five, and only one of the old three has the new file. etcd is forked and the network split.
+Two of three grow a volume on one side, and three of five show it as it was on the other. Replacing even one machine could do the same, if the old one was only cut off: both then spoke as manager 0.
+
+**The cause.** Each process counted managers by its own cluster file, and knew them only by their indexes.
+
+**The fix.** [The map has the list](../docs/design/old-maps.md#how-the-managers-change), with addresses. Servers no longer know how many managers there are.
+
+| Option | |
+|---|---|
+| Refuse a file that differs by two | Two edits in a row pass, and so does a restart. |
+| Change one member at a time in the map | Each step still has to be noted and followed before the next. A replacement takes two steps, and passes through a council of two. |
+| Both lists at once, and then the new one | **Chosen.** The same two steps serve any change. |
+| Keep the list in the electorate | Half of the drives may change that record, and every new drive does. |
+
+**What we would have missed.** Majorities that overlap are not enough. Managers 1 and 2 endorse a drop under the other etcd. Manager 1 restarts on this side and agrees to five. Then 0, 3 and 4 have all run since the
+rivals were heard, and would release the survivor. That is the model's mutant `HearRivalsAgain`.
+
+**The cost.** Most managers can no longer move at once without `map confirm` or a rebuild, and that includes a sole manager and one of two. A group whose other two copies are already silent when the council changes waits as if the managers had restarted.
+The simulator does not change its managers. Scripted tests, the model and one test on real processes do.

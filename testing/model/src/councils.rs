@@ -10,7 +10,7 @@ use stateright::{Model, Property};
 
 use crate::Verdict;
 
-const MANAGERS: usize = 5;
+const MANAGERS: usize = 4;
 
 /// One bit for each manager.
 pub type Set = u8;
@@ -207,13 +207,20 @@ impl Model for Councils {
                 (state.maps[map].is_noted || !self.obeys(Rule::FollowAfterNoting)).then_some(())?;
                 next.follow(map, it)?;
                 next.maps[map].followed |= 1 << it;
+                let Map { members, next: successors, followed, .. } = next.maps[map];
+                // Keeping only what can matter makes for far fewer states.
+                (members != successors || (map == 1 && state.has_command)).then_some(())?;
+                if self.are_most(followed, &state.maps[map]) {
+                    next.maps[map].followed = self.everybody();
+                }
             }
             Step::Restart(it) => {
                 next.managers[it] = ActedOn::Nothing;
                 next.heard_rivals &= !(1 << it);
             }
             Step::Command => {
-                next.has_command = true;
+                (state.drop == Drop::None).then_some(())?;
+                (next.has_command, next.heard_rivals) = (true, 0);
                 next.maps[1].change();
             }
             Step::Answer => {
@@ -222,7 +229,7 @@ impl Model for Councils {
                     state.has_command && it.is_noted && self.are_most(it.followed, it);
             }
             Step::Drop => {
-                (state.drop == Drop::None).then_some(())?;
+                (state.drop == Drop::None && !state.has_command).then_some(())?;
                 next.maps[1].has_changed = true;
                 next.drop = Drop::SentBy(0);
             }
@@ -234,7 +241,7 @@ impl Model for Councils {
                 next.drop = if is_enough { Drop::Endorsed } else { Drop::SentBy(by) };
             }
             Step::HearRivals => {
-                (state.drop == Drop::None).then_some(())?;
+                (state.drop == Drop::None && !state.has_command).then_some(())?;
                 next.heard_rivals = state.those(|it| it != ActedOn::Nothing) & self.everybody();
             }
         }

@@ -19,3 +19,5 @@ rivals were heard, and would release the survivor. That is the model's mutant `H
 
 **The cost.** Most managers can no longer move at once without `map confirm` or a rebuild, and that includes a sole manager and one of two. A group whose other two copies are already silent when the council changes waits as if the managers had restarted.
 The simulator does not change its managers. Scripted tests, the model and one test on real processes do.
+
+**The model** checks one manager becoming three, and one of two being replaced, in 362,000 states each. One of three being replaced also held, in 4.4 million, which is too slow for the suite. Five managers did not finish in a minute.

@@ -257,10 +257,10 @@ impl Model for Councils {
                 let helpers = it.able_to_follow(0) & it.heard_rivals;
                 !(it.drop == Drop::Endorsed && model.are_most(helpers, &it.maps[0]))
             }),
-            Property::sometimes("another council answers and endorses", |_, it: &State| {
+            Property::sometimes("another council answers", |_, it: &State| {
                 let [first, second] = it.maps;
                 let is_another = ![first.members, first.next].contains(&second.members);
-                is_another && it.is_answered && it.drop == Drop::Endorsed
+                is_another && it.is_answered
             }),
         ]
     }

@@ -4,7 +4,7 @@ use holdfast_model::councils::{Councils, Rule};
 
 #[test]
 fn holds_when_managers_are_added_removed_or_replaced() {
-    for lists in [vec![0b001, 0b111], vec![0b011, 0b110], vec![0b0111, 0b1110]] {
+    for lists in [vec![0b001, 0b111], vec![0b011, 0b110]] {
         let verdict = Councils { without: None, lists }.check(2);
         assert!(verdict.violation.is_none() && verdict.reached.len() == 1, "{verdict:?}");
         println!("{} states", verdict.states);

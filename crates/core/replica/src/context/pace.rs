@@ -19,9 +19,10 @@ const MERGES: usize = 2;
 const FETCH_RATE: u32 = 11_000 * cost_of(1);
 const MERGE_RATE: u32 = 3200 * cost_of(1);
 const SCRUB_RATE: u32 = 3000 * cost_of(1);
-pub const SMALL_PIECE: u16 = 16;
-/// A batch has this many objects, or one piece of data. They share each write to a socket or a journal.
-pub const BATCH_OBJECTS: usize = 8;
+const SMALL_PIECE: u16 = 16;
+/// A batch ends with this many objects, or blocks. They share each write to a socket or a journal.
+pub const BATCH_OBJECTS: usize = 4;
+pub const BATCH_BLOCKS: u16 = 8;
 /// The window of work that is in nobody's way.
 const IDLE_WINDOW: u32 = 8 * cost_of(MAX_WRITE_BLOCKS as u32);
 /// A rate is kept up through this much queueing. Beyond it, more work would only lengthen the queue.
@@ -189,7 +190,7 @@ impl Pace {
         };
         gate.pay(now, cost);
         gate.batch =
-            Some(batch).filter(|it| it.objects < BATCH_OBJECTS && it.blocks < SMALL_PIECE.into());
+            Some(batch).filter(|it| it.objects < BATCH_OBJECTS && it.blocks < BATCH_BLOCKS.into());
         gate.passages.push(Passage { holder, began: now, cost });
         slot
     }

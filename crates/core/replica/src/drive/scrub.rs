@@ -195,9 +195,7 @@ impl Scrub {
                 }
                 copies.local.read(group, extent.object, extent.blocks(), true, Purpose::Scrub)
             }
-            None => {
-                copies.local.list(group, self.place.listed_through, Version::ZERO, Purpose::Scrub)
-            }
+            None => copies.local.list_few(group, self.place.listed_through, Purpose::Scrub),
         }
     }
 

@@ -22,7 +22,7 @@ use self::read_ahead::ReadAhead;
 use super::fences::Fences;
 use super::sequencer::{Origin, Sequencer};
 use crate::context::{
-    Context, Found, Purpose, Rare, SMALL_PIECE, Slot, Tier, Work, before_volume, lost_among,
+    BATCH_BLOCKS, Context, Found, Purpose, Rare, Slot, Tier, Work, before_volume, lost_among,
 };
 use crate::copy::member::Damage;
 
@@ -30,7 +30,7 @@ use crate::copy::member::Damage;
 /// little room to move that again.
 const FOR_A_REPEAT: u64 = 4;
 /// A page of a listing is charged like a move of so many blocks.
-const BLOCKS_FOR_A_PAGE: u32 = 5;
+const BLOCKS_FOR_A_PAGE: u32 = 1;
 
 pub struct LayerMerger {
     pub layer_task: LayerTask,
@@ -204,7 +204,7 @@ impl LayerMerger {
                 Step::Copying(blocks) => {
                     let layer = self.merge.layers().lowest().expect("it has the layer being moved");
                     let object = ObjectKey { layer, ..self.pass.objects[0] };
-                    let piece = usize::from(SMALL_PIECE);
+                    let piece = usize::from(BATCH_BLOCKS);
                     let mut data = (0..).zip(&*blocks).filter(|(_, it)| is_data(it));
                     let end = data.nth(piece).filter(|_| !is_short).map_or(blocks.len(), |it| it.0);
                     let mut later = blocks.split_off(end);

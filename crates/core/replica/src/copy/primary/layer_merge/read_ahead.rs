@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use holdfast_block::{Block, BlockSet, Content, ObjectKey};
 
-use crate::context::{BATCH_OBJECTS, Context, Found, Purpose, SMALL_PIECE, lost_among};
+use crate::context::{BATCH_BLOCKS, BATCH_OBJECTS, Context, Found, Purpose, lost_among};
 
 #[derive(Default)]
 pub struct ReadAhead {
@@ -27,12 +27,12 @@ impl ReadAhead {
     pub fn note_object(&mut self, blocks: &[Block]) {
         let data = blocks.iter().filter(|it| matches!(it.content, Content::Data { .. })).count();
         self.most_blocks = self.most_blocks.max(data);
-        self.small_in_a_row = if data < SMALL_PIECE.into() { self.small_in_a_row + 1 } else { 0 };
+        self.small_in_a_row = if data < BATCH_BLOCKS.into() { self.small_in_a_row + 1 } else { 0 };
     }
 
     /// Beside one that is being read, it reads as many of the `next` as should fill a batch.
     pub fn start(&mut self, cx: &mut Context, next: impl Iterator<Item = ObjectKey>) {
-        let fitting = usize::from(SMALL_PIECE) / std::mem::take(&mut self.most_blocks).max(1);
+        let fitting = usize::from(BATCH_BLOCKS) / std::mem::take(&mut self.most_blocks).max(1);
         let count = fitting.min(BATCH_OBJECTS).saturating_sub(1).min(self.small_in_a_row);
         self.reads.clear();
         for object in next.take(count) {

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use holdfast_block::{Block, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version};
+use holdfast_block::{Block, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time};
 use holdfast_map::GroupRecord;
 use holdfast_store::Entry;
 

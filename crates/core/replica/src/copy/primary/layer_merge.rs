@@ -6,6 +6,7 @@
 //! may be intact, so it does not move as a marker while anybody can still read it.
 
 mod pass;
+mod piece;
 mod read_ahead;
 
 use std::collections::VecDeque;
@@ -21,9 +22,7 @@ use self::pass::Pass;
 use self::read_ahead::ReadAhead;
 use super::fences::Fences;
 use super::sequencer::{Origin, Sequencer};
-use crate::context::{
-    BATCH_BLOCKS, Context, Found, Purpose, Rare, Slot, Tier, Work, before_volume, lost_among,
-};
+use crate::context::{Context, Found, Purpose, Rare, Slot, Tier, Work, before_volume, lost_among};
 use crate::copy::member::Damage;
 
 /// What a merge leaves of its tier. If its epoch ends before it has pruned the object, the next needs a
@@ -204,14 +203,12 @@ impl LayerMerger {
                 Step::Copying(blocks) => {
                     let layer = self.merge.layers().lowest().expect("it has the layer being moved");
                     let object = ObjectKey { layer, ..self.pass.objects[0] };
-                    let piece = usize::from(BATCH_BLOCKS);
-                    let mut data = (0..).zip(&*blocks).filter(|(_, it)| is_data(it));
-                    let end = data.nth(piece).filter(|_| !is_short).map_or(blocks.len(), |it| it.0);
+                    let end = if is_short { blocks.len() } else { piece::length(blocks) };
                     let mut later = blocks.split_off(end);
-                    let before = blocks.iter().filter(|it| is_data(it)).count();
+                    let before = piece::data_among(blocks);
                     let replacing = self.replacing.unwrap_or_default();
                     let has_copied = copy_some(cx, sequencer, object, blocks, replacing);
-                    let copied = before - blocks.iter().filter(|it| is_data(it)).count();
+                    let copied = piece::weight(before.without(piece::data_among(blocks)));
                     blocks.append(&mut later);
                     if has_copied {
                         if !is_short {
@@ -261,8 +258,8 @@ impl LayerMerger {
     }
 
     /// Takes a turn for the operation that has just been numbered.
-    fn charge(&mut self, cx: &mut Context, sequencer: &Sequencer, blocks: usize) {
-        let turn = cx.local.pace.take(cx.shared.now, Work::Merge, blocks as u32);
+    fn charge(&mut self, cx: &mut Context, sequencer: &Sequencer, blocks: u32) {
+        let turn = cx.local.pace.take(cx.shared.now, Work::Merge, blocks);
         self.turns.push_back((sequencer.last, turn));
     }
 
@@ -412,10 +409,6 @@ impl LayerMerger {
             _ => {}
         }
     }
-}
-
-fn is_data((_, content): &(u16, Content)) -> bool {
-    matches!(content, Content::Data { .. })
 }
 
 /// Begins to read what the reader has above the object. `None` if it has no layer there.

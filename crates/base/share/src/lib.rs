@@ -2,15 +2,19 @@
 //!
 //! Invariant: nothing here changes an answer. It only decides which work waits, and for how long.
 
+mod allowance;
+mod baseline;
 mod crowd;
 mod line;
 mod rivals;
 mod window;
 
+pub use allowance::Allowance;
+pub use baseline::{Baseline, Quickest};
 pub use crowd::{Census, Crowd};
 pub use line::Line;
 pub use rivals::Rivals;
-pub use window::{Quickest, Terms, Turn, Window};
+pub use window::{Terms, Turn, Window};
 
 /// What a message costs the servers beyond its data, in blocks.
 const MESSAGE_COST: u32 = 3;

@@ -13,8 +13,6 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 /// One that is unused for this long starts again.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
-/// The quickest answer may rise by a quarter in each of these.
-const PERIOD: Duration = Duration::from_secs(5);
 
 /// What a window is steered towards.
 #[derive(Clone, Copy, Debug)]
@@ -135,32 +133,6 @@ impl Window {
             .min(most)
             .max(least);
         self.round.was_full = self.is_full();
-    }
-}
-
-/// The least time that an answer has lately taken, which is what one takes with no queue. It
-/// rises only slowly, so that a queue which never drains is not soon taken for the way things are.
-#[derive(Default)]
-pub struct Quickest {
-    known: Option<Duration>,
-    in_period: Option<Duration>,
-    period_ends: Time,
-}
-
-impl Quickest {
-    pub fn get(&self) -> Duration {
-        self.known.unwrap_or_default()
-    }
-
-    pub fn note(&mut self, now: Time, took: Duration) -> Duration {
-        if now >= self.period_ends {
-            self.known = self.in_period.take().min(self.known.map(|it| it * 5 / 4));
-            self.period_ends = now + PERIOD;
-        }
-        for least in [&mut self.known, &mut self.in_period] {
-            *least = Some(least.map_or(took, |it| it.min(took)));
-        }
-        self.get()
     }
 }
 

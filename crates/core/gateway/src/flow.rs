@@ -1,29 +1,22 @@
 //! Which class a request is in, judged by what else its volume has asked for.
 //!
 //! Invariant: a flow is judged by how much it keeps outstanding, which neither cutting requests up
-//! nor flushing changes. It earns a rate only by using it lightly while there is no queue, so all
-//! flows together have earned no more than the cluster has shown that it can carry.
+//! nor flushing changes. But whoever is kept waiting has more outstanding, so a flow that asks for no
+//! more than its usual rate is never put in a lower class than it has earned.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_share::cost_of;
+use holdfast_share::{Allowance, cost_of};
 
 /// The mean depth is over about this long.
 const MEAN_OVER: Duration = Duration::from_millis(25);
-/// How often the earned rate is brought up to date.
-const PERIOD: Duration = Duration::from_millis(250);
-/// Rates are in cost for each second. Any flow has this one: five small requests.
-const LEAST_RATE: f32 = 5.0 * cost_of(1) as f32;
-const MOST_EARNED: f32 = 5000.0 * cost_of(1) as f32;
-/// A flow is prompt up to this many times its earned rate, so that it can make up for a stall.
-const HEADROOM: f32 = 2.0;
-/// It may save up two small requests, and its rate for this many seconds.
-const SECONDS_SAVED: f32 = 0.05;
-const LEAST_SAVED: f32 = 2.0 * cost_of(1) as f32;
 /// A larger request is bulk work in itself.
 const MOST_SMALL: u32 = cost_of(64);
+const MOST_APPENDED: u32 = cost_of(256);
+/// A database's log and its file system's each have one under way.
+const MOST_APPENDS: u32 = 2;
 /// A busy flow has up to this many times as much outstanding as a light one.
 const BUSY_DEPTHS: f32 = 4.0;
 /// A message without data costs as much as a block for each so many that it covers.
@@ -59,6 +52,27 @@ impl Class {
     }
 }
 
+/// The classes of a volume's recent requests.
+#[derive(Default)]
+pub struct Urgency {
+    is_flooding: bool,
+    awaited_until: Time,
+}
+
+impl Urgency {
+    pub fn note(&mut self, now: Time, class: Class) {
+        match class {
+            Class::Prompt { is_light: false } => {}
+            Class::Bulk | Class::Background => self.is_flooding = true,
+            _ => *self = Self { is_flooding: false, awaited_until: now + MEAN_OVER },
+        }
+    }
+
+    pub fn is_all_bulk(&self, now: Time) -> bool {
+        self.is_flooding && now >= self.awaited_until
+    }
+}
+
 /// How one request is to be sent.
 pub struct Treatment {
     pub class: Class,
@@ -75,23 +89,25 @@ pub enum Kind {
     OtherReads,
     Appends,
     SmallWrites,
+    /// Pages that are written beside a log. Commits wait for that, and not for these.
+    Checkpoint,
     OtherWrites,
 }
 
 impl Kind {
-    pub const COUNT: usize = 5;
+    pub const COUNT: usize = 6;
 
     /// Databases' pages are of 8 or 16 KiB.
     pub fn of_read(bytes: &Range<u64>) -> Self {
         if bytes.end - bytes.start <= 16 << 10 { Self::SmallReads } else { Self::OtherReads }
     }
 
-    /// What is less than a page is no part of a checkpoint.
-    pub fn of_write(bytes: &Range<u64>, is_append: bool) -> Self {
-        match bytes.end - bytes.start < 8 << 10 {
-            _ if is_append => Self::Appends,
-            true => Self::SmallWrites,
-            false => Self::OtherWrites,
+    /// Of one that is no append. What is less than a page is no part of a checkpoint.
+    pub fn of_write(bytes: &Range<u64>, has_log: bool) -> Self {
+        match (bytes.end - bytes.start) >> 10 {
+            ..8 => Self::SmallWrites,
+            8..=16 if has_log && knob(3) => Self::Checkpoint,
+            _ => Self::OtherWrites,
         }
     }
 
@@ -105,7 +121,7 @@ impl Kind {
             Self::SmallReads | Self::OtherReads => (60.0, 14.0),
             Self::Appends => (160.0, 32.0),
             Self::SmallWrites => (48.0, 24.0),
-            Self::OtherWrites => (36.0, 20.0),
+            Self::Checkpoint | Self::OtherWrites => (36.0, 20.0),
         }
     }
 }
@@ -123,25 +139,16 @@ pub struct Conditions {
 
 #[derive(Default)]
 pub struct Flow {
-    /// The cost of its unanswered requests.
+    /// Its unanswered requests, and their cost.
+    requests: u32,
     unanswered: u32,
     /// Of those that have been answered and are not yet durable, when the last request came.
     unsaved: u32,
     mean_depth: f32,
-    /// The rate that it has earned, and what it has saved up of that.
-    earned: f32,
-    credit: f32,
     updated_at: Time,
-    period: Period,
-}
-
-/// The cost of its requests, of those that were prompt or light, and of those that met no queue.
-#[derive(Default)]
-struct Period {
-    began: Time,
-    all: u32,
-    light: u32,
-    unqueued: u32,
+    /// What it has earned while it was light, and while it was no more than busy.
+    prompt: Allowance,
+    busy: Allowance,
 }
 
 impl Flow {
@@ -163,25 +170,32 @@ impl Flow {
         let depths = (self.depth() / most).max(self.mean_depth / mean) / leeway;
         // So that a flow which has calmed down is soon seen to have.
         self.mean_depth = self.mean_depth.min(2.0 * BUSY_DEPTHS * mean * leeway);
-        // A log that has been kept waiting makes up for it with one large append.
-        let is_small = kind == Kind::Appends || cost <= MOST_SMALL;
-        let class = match depths {
-            _ if !is_small => Class::Bulk,
-            _ if cost as f32 <= self.credit => Class::Prompt { is_light: depths <= 1.0 },
-            ..=1.0 => Class::Light,
-            ..=BUSY_DEPTHS => Class::Busy,
-            _ => Class::Bulk,
+        self.requests += 1;
+        let is_light = depths <= 1.0;
+        let is_shallow = match kind {
+            Kind::Checkpoint => is_light,
+            // The longer a log is kept waiting, the larger its next append, so only their number counts.
+            Kind::Appends if self.requests <= MOST_APPENDS && knob(0) => true,
+            _ => depths <= BUSY_DEPTHS,
         };
-        self.credit -= if class.is_prompt() { cost as f32 } else { 0.0 };
-        self.period.all += cost;
-        self.period.light += if class <= Class::Light { cost } else { 0 };
-        self.period.unqueued += if depths <= 1.0 && !is_congested { cost } else { 0 };
-        class
+        if cost > if kind == Kind::Appends { MOST_APPENDED } else { MOST_SMALL } {
+            return Class::Bulk;
+        }
+        let is_prompt = self.prompt.draw(now, cost, is_light, is_congested);
+        let is_usual = kind != Kind::Checkpoint
+            && self.busy.draw(now, cost, is_shallow, is_congested)
+            && knob(1);
+        match () {
+            () if is_prompt => Class::Prompt { is_light },
+            () if is_light => Class::Light,
+            () if is_shallow || is_usual => Class::Busy,
+            () => Class::Bulk,
+        }
     }
 
     pub fn end(&mut self, now: Time, cost: u32) {
         self.update(now);
-        self.unanswered -= cost;
+        (self.requests, self.unanswered) = (self.requests - 1, self.unanswered - cost);
     }
 
     fn depth(&self) -> f32 {
@@ -192,25 +206,12 @@ impl Flow {
         let span = now - std::mem::replace(&mut self.updated_at, now);
         self.mean_depth +=
             (self.depth() - self.mean_depth) * span.div_duration_f32(MEAN_OVER).min(1.0);
-        if now - self.period.began >= PERIOD {
-            self.end_period(now);
-        }
-        let rate = LEAST_RATE + HEADROOM * self.earned;
-        self.credit =
-            (self.credit + rate * span.as_secs_f32()).min(LEAST_SAVED + rate * SECONDS_SAVED);
     }
+}
 
-    /// Beside a queue it can keep what it has earned, even through a lull, but it can earn no more.
-    fn end_period(&mut self, now: Time) {
-        let period =
-            std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
-        let seconds = (now - period.began).as_secs_f32();
-        let kept = self.earned.min(1.5 * period.light as f32 / seconds);
-        let was_calm = period.unqueued >= period.all / 4 * 3;
-        let used = if was_calm { period.unqueued as f32 / seconds } else { 0.0 };
-        let shown = kept.max(used).min(MOST_EARNED);
-        // It is earned within a second, and lost within a few.
-        let pull = if shown > self.earned { 0.5 } else { (seconds / 2.0).min(1.0) };
-        self.earned += (shown - self.earned) * pull;
-    }
+/// For an experiment: whether this change is left on.
+pub fn knob(number: u32) -> bool {
+    static OFF: std::sync::LazyLock<u32> =
+        std::sync::LazyLock::new(|| std::env::var("SHARE_OFF").map_or(0, |it| it.parse().unwrap()));
+    *OFF >> number & 1 == 0
 }

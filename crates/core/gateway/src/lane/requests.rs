@@ -30,6 +30,12 @@ impl Lane {
             || (used_bytes < limits.volume_bytes && self.used_bytes < limits.lane_bytes)
     }
 
+    /// Whether the client's data should be moved only a little at a time, since others are waiting for the thread.
+    pub fn makes_way(&self, id: ClientId) -> bool {
+        let volume = self.clients.get(&id).and_then(|it| self.volumes.get(&it.volume));
+        volume.is_some_and(|it| it.makes_way(&self.cx))
+    }
+
     pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
         self.take_request(now, (id, tag), request, None, false);
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use holdfast_block::{Block, Content, OBJECT_BLOCKS, Time, VolumeId};
 use holdfast_map::ShardId;
-use holdfast_share::{Census, Crowd, Line, Quickest, Terms, Turn, Window, cost_of};
+use holdfast_share::{Baseline, Census, Crowd, Line, Terms, Turn, Window, cost_of};
 use rustc_hash::FxHashMap;
 
 use crate::config::Fairness;
@@ -24,12 +24,13 @@ use path::Path;
 
 /// Prompt work yields only to a longer queue than the rest does, in whatever lane that is.
 const PROMPT_QUEUE: Duration = Duration::from_millis(40);
-/// Drives that take longer than this need more work in hand to stay busy, up to so many times more.
-const QUICK_DRIVE: Duration = Duration::from_micros(600);
+/// Where answers usually take longer than this, the same rate keeps more work outstanding.
+const QUICK_ANSWER: Duration = Duration::from_micros(600);
+/// A lane's guarantee grows with that up to so many times. Beyond, it must show that it makes no queue.
 const MOST_SLOWNESS: f32 = 4.0;
 /// A lane is guaranteed what so many shards would give it.
 const MOST_SHARDS: f32 = 2.0;
-/// The lane's gate grows to at most this many times its guarantee.
+/// Lanes that share a shard all hear the same good news, so each grows to only so many times its guarantee.
 const MOST_GROWTH: f32 = 4.0;
 /// On very quick drives, the threads and the network alone vary by this much.
 const LANE_QUEUE: Duration = Duration::from_micros(150);
@@ -67,6 +68,7 @@ pub struct Ticket {
     shard: ShardId,
     direction: Direction,
     sent_at: Time,
+    is_heavy: bool,
     link: Option<(Place, Turn)>,
     lane: Option<(Place, Turn)>,
     /// The link's gate is filling, so it needs to hear when a write is held.
@@ -103,7 +105,7 @@ pub struct Scheduler {
     busy: [Gate; 2],
     bulk: [Gate; 2],
     /// Until the drives have done.
-    quickest: [Quickest; 2],
+    baselines: [Baseline; 2],
     links: FxHashMap<ShardId, Link>,
     /// The gates whose lines are not empty.
     contended: BTreeSet<GateId>,
@@ -126,7 +128,7 @@ impl Scheduler {
             rules,
             busy: Gate::pair(rules.bulk_window * BUSY_WINDOWS),
             bulk: Gate::pair(rules.bulk_window),
-            quickest: Default::default(),
+            baselines: Default::default(),
             links: FxHashMap::default(),
             contended: BTreeSet::new(),
             called: None,
@@ -162,8 +164,7 @@ impl Scheduler {
     }
 
     fn slowness(&self, direction: Direction) -> f32 {
-        let quickest = self.quickest[direction as usize].get();
-        quickest.div_duration_f32(QUICK_DRIVE).clamp(1.0, MOST_SLOWNESS)
+        self.baselines[direction as usize].usual().div_duration_f32(QUICK_ANSWER).max(1.0)
     }
 
     pub fn note_light(&mut self, now: Time, volume: VolumeId) {
@@ -249,7 +250,15 @@ impl Scheduler {
         let link = Some((link, gate.window.take(now, cost)));
         let wants_arrival = gate.window.in_flight() > gate.window.size() / 2
             || self.links[&shard].paths[direction as usize].is_congested(now);
-        Some(Ticket { shard, direction, sent_at: now, link, lane, wants_arrival })
+        Some(Ticket {
+            shard,
+            direction,
+            sent_at: now,
+            is_heavy: class.is_heavy(),
+            link,
+            lane,
+            wants_arrival,
+        })
     }
 
     /// The message and its answer have crossed the network. It spent `in_store` at a drive.
@@ -292,18 +301,29 @@ impl Scheduler {
     pub fn finish(&mut self, now: Time, ticket: Option<Ticket>) {
         let Some(mut ticket) = ticket else { return };
         let took = now - ticket.sent_at;
-        let quickest = self.quickest[ticket.direction as usize].note(now, took);
+        let baseline = &mut self.baselines[ticket.direction as usize];
+        match ticket.is_heavy {
+            true => baseline.note_unusual(now, took),
+            false => baseline.note(now, took),
+        }
         if let Some((place, turn)) = ticket.lane.take() {
-            let guarantee =
-                self.rules.bulk_window * if place == Place::Busy { BUSY_WINDOWS } else { 1 };
+            let guarantee = self.rules.bulk_window
+                * if place == Place::Busy {
+                    BUSY_WINDOWS * if crate::flow::knob(6) { 1 } else { 4 }
+                } else {
+                    1
+                };
             // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
             let rivals = self.links[&ticket.shard].rivals.max(1);
             let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
             let least =
                 guarantee as f32 * shards.min(MOST_SHARDS) * self.slowness(ticket.direction);
             // Drives that flush back to back make a write wait for a flush and a half.
-            let terms =
-                Terms { allowed: quickest * 3 / 2 + LANE_QUEUE, least, most: least * MOST_GROWTH };
+            let baseline = &self.baselines[ticket.direction as usize];
+            let allowed = (baseline.quickest() * 3 / 2).max(baseline.usual() * 9 / 8) + LANE_QUEUE;
+            let most = if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX };
+            let most = if crate::flow::knob(5) || place == Place::Busy { most } else { least };
+            let terms = Terms { allowed, least, most };
             self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
         }
         self.cancel(now, Some(ticket));

@@ -6,16 +6,16 @@
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_share::Quickest;
+use holdfast_share::Baseline;
 
 /// The queue that an overloaded path is held to.
-const STANDING_QUEUE: Duration = Duration::from_millis(4);
-/// An answer that takes this much longer than the quickest has been delayed.
-const DELAY: Duration = Duration::from_micros(2500);
+const STANDING_QUEUE: Duration = Duration::from_millis(8);
+/// An answer that takes this much longer than the distance has been delayed.
+const DELAY: Duration = Duration::from_millis(5);
 /// What any other may have on average. It is far less than any peer's patience.
 const PASSING_QUEUE: Duration = Duration::from_millis(25);
 /// No path in a data centre is longer. So a queue that never drains is not taken for distance.
-const LONGEST: Duration = Duration::from_millis(20);
+const LONGEST: Duration = Duration::from_millis(40);
 /// A queue stands when it has delayed so many answers in a row, for so long.
 const ANSWERS_IN_A_ROW: u32 = 8;
 const STANDS_AFTER: Duration = Duration::from_millis(100);
@@ -23,7 +23,7 @@ const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Path {
-    quickest: Quickest,
+    baseline: Baseline,
     /// How many answers in a row have been delayed, and when the first of them came.
     delayed: Option<(u32, Time)>,
     overloaded_until: Time,
@@ -31,7 +31,7 @@ pub struct Path {
 
 impl Path {
     pub fn note_answer(&mut self, now: Time, took: Duration) {
-        self.quickest.note(now, took);
+        self.baseline.note(now, took);
         let (count, since) = self.delayed.take().unwrap_or((0, now));
         if took > self.distance() + DELAY {
             self.delayed = Some((count.saturating_add(1), since));
@@ -41,9 +41,9 @@ impl Path {
         }
     }
 
-    /// What an answer takes with no queue.
+    /// What an answer may take with no queue: as far above the usual time as the quickest is below it.
     pub fn distance(&self) -> Duration {
-        self.quickest.get().min(LONGEST)
+        (self.baseline.usual() * 2 - self.baseline.quickest()).min(LONGEST)
     }
 
     /// It is overloaded, or seems about to be.

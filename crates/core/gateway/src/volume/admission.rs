@@ -27,12 +27,20 @@ const ANY_LOG: VolumeId = VolumeId(u64::MAX);
 impl Volume {
     /// Whether its guests' next requests should stay unread for now.
     pub fn must_wait(&self, cx: &Context) -> bool {
-        let ahead = if self.appends.has_log() { TAKEN_AHEAD_FOR_A_LOG } else { TAKEN_AHEAD };
+        let ahead = if self.appends.may_have_log() { TAKEN_AHEAD_FOR_A_LOG } else { TAKEN_AHEAD };
         let taken = |kind| self.outstanding.requests.unanswered_cost(kind);
-        let is_blocked = taken(Kind::SmallWrites) + taken(Kind::OtherWrites)
-            > cx.scheduler.bulk_window(Direction::Write) + ahead
-            && cx.scheduler.holds_back_writes_of(self.spec().id);
+        let is_blocked =
+            taken(Kind::SmallWrites) + taken(Kind::Checkpoint) + taken(Kind::OtherWrites)
+                > cx.scheduler.bulk_window(Direction::Write) + ahead
+                && cx.scheduler.holds_back_writes_of(self.spec().id);
         self.failure.is_none() && (is_blocked || cx.now < self.throttle.opens_at())
+    }
+
+    /// Whether all that its guests have lately asked for is bulk work, which is in a neighbour's way in this lane.
+    pub fn makes_way(&self, cx: &Context) -> bool {
+        self.urgency.is_all_bulk(cx.now)
+            && cx.scheduler.is_crowded(cx.now, self.spec().id, None)
+            && flow::knob(4)
     }
 
     /// Whether a visitor's read should go unanswered for now. It is asked again.
@@ -80,7 +88,7 @@ impl Volume {
         let direction = if kind.is_read() { Direction::Read } else { Direction::Write };
         let (id, shard) = (self.spec().id, self.shard_at(cx, bytes.start));
         let unsaved = match kind {
-            Kind::SmallWrites | Kind::OtherWrites => {
+            Kind::SmallWrites | Kind::Checkpoint | Kind::OtherWrites => {
                 (self.outstanding.retention.used_bytes() / BLOCK_BYTES) as u32
             }
             _ => 0,
@@ -90,6 +98,7 @@ impl Volume {
         let blocks = (bytes.end - bytes.start).div_ceil(BLOCK_BYTES as u64) as u32;
         let weight = (kind, flow::cost(blocks, moves_data));
         let class = self.outstanding.requests.classify(cx.now, request, weight, conditions);
+        self.urgency.note(cx.now, class);
         if !class.is_heavy() {
             let is_log = kind == Kind::Appends && self.appends.is_steady();
             cx.scheduler.note_light(cx.now, if is_log { ANY_LOG } else { id });

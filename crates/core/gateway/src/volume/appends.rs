@@ -14,10 +14,14 @@ const LOG_PAGE_BYTES: u64 = 8 << 10;
 const WRITES_REMEMBERED: usize = 16;
 /// A database's own log and its file system's, say, with some to spare for wrong guesses.
 const LOGS_REMEMBERED: usize = 4;
+/// A log counts as being in use until so many other writes have come since its last steady append.
+const LOG_LASTS: u16 = 256;
 
 /// Where a write ended, and how many flushes had come before it.
 #[derive(Clone, Copy)]
 struct Tail {
+    /// Where the writes that it continues began. A circular log comes back there.
+    origin: u64,
     end: u64,
     flushes: u64,
 }
@@ -28,18 +32,22 @@ pub struct Appends {
     flushes: u64,
     logs: VecDeque<Tail>,
     others: VecDeque<Tail>,
-    is_steady: bool,
+    log_lasts: u16,
 }
 
 impl Appends {
-    pub fn has_log(&self) -> bool {
+    pub fn may_have_log(&self) -> bool {
         !self.logs.is_empty()
+    }
+
+    pub fn has_log(&self) -> bool {
+        self.log_lasts > 0
     }
 
     /// Whether the last write was an append that continued another. A long copy with a flush now and
     /// then has appends too, but none like that.
     pub fn is_steady(&self) -> bool {
-        self.is_steady
+        self.log_lasts == LOG_LASTS
     }
 
     pub fn note_flush(&mut self) {
@@ -51,14 +59,19 @@ impl Appends {
     /// When a log moves to a new file, its first append there waits behind all that is `held_back`,
     /// and as many more writes arrive meanwhile. It must still be remembered after those.
     pub fn note_write(&mut self, bytes: &Range<u64>, fua: bool, held_back: usize) -> bool {
-        let own = Tail { end: bytes.end, flushes: self.flushes };
+        let flushes = self.flushes;
         let is_continued = |tail: &Tail| {
-            tail.flushes < own.flushes
-                && (bytes.start..=bytes.end.min(bytes.start + LOG_PAGE_BYTES)).contains(&tail.end)
+            (bytes.start..=bytes.end.min(bytes.start + LOG_PAGE_BYTES)).contains(&tail.end)
         };
-        let take = |tails: &mut VecDeque<Tail>| tails.remove(tails.iter().position(is_continued)?);
-        self.is_steady = take(&mut self.logs).is_some();
-        let is_append = self.is_steady || take(&mut self.others).is_some();
+        let take = |tails: &mut VecDeque<Tail>, may_wrap: bool| {
+            let is_next = |it: &Tail| is_continued(it) || may_wrap && it.origin == bytes.start;
+            tails.remove(tails.iter().position(|it| it.flushes < flushes && is_next(it))?)
+        };
+        let log = take(&mut self.logs, crate::flow::knob(2));
+        self.log_lasts = if log.is_some() { LOG_LASTS } else { self.log_lasts.saturating_sub(1) };
+        let earlier = log.or_else(|| take(&mut self.others, false));
+        let origin = earlier.map_or(bytes.start, |it| it.origin);
+        let (own, is_append) = (Tail { origin, end: bytes.end, flushes }, earlier.is_some());
         let (tails, most) = match is_append {
             true => (&mut self.logs, LOGS_REMEMBERED),
             false => (&mut self.others, WRITES_REMEMBERED + 2 * held_back),

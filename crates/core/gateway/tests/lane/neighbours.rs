@@ -9,7 +9,8 @@ const fn micros(count: u64) -> Duration {
 }
 
 /// About 700 MiB/s.
-const QUICK: Physics = Physics { unit: micros(5), round_trip: micros(200), flush: micros(20) };
+const QUICK: Physics =
+    Physics { unit: micros(5), round_trip: micros(200), flush: micros(20), jitter: Duration::ZERO };
 const SLOW_DRIVES: Physics = Physics { flush: micros(2000), ..QUICK };
 /// 2,500 commits a second.
 const THIN: Physics = Physics { unit: micros(100), ..QUICK };
@@ -189,4 +190,49 @@ fn a_busy_database_waits_for_no_scan() {
     let got = town.run(500);
     let busy = &got[28..];
     assert!(p99(busy) < micros(3000) && share(busy) > 0.29, "{:?} {}", p99(busy), share(busy));
+}
+
+/// Volumes of which a few are far busier than the rest, as in `holdfast bench --shape skewed`.
+fn add_skewed(town: &mut Town, volumes: u32, per_second: f64) {
+    let weights = (1..=volumes).map(|rank| f64::from(rank).powf(-0.9));
+    let total: f64 = weights.clone().sum();
+    weights.for_each(|it| town.add(1, 0..1, commits((per_second * it / total) as u64)));
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    let jittery = Physics { round_trip: micros(2000), jitter: micros(10_000), ..QUICK };
+    let mut town = Town::new(1, jittery);
+    add_skewed(&mut town, 133, 6667.0);
+    town.run(500);
+    let got = town.run(3000);
+    let carried: usize = got.iter().map(|it| it.waits.len()).sum();
+    // A commit takes two round trips here, of up to 22 ms.
+    assert!(carried > 19_500 && p99(&got) < micros(45_000), "{carried} {:?}", p99(&got));
+    town.add(1, 0..1, SCAN);
+    let got = town.run(1000);
+    let (wait, share) = (p99(&got[..8]), got[133].share);
+    assert!(wait < micros(60_000) && share > 0.02, "{wait:?} {share}");
+}
+
+/// The busiest of a host's databases: its log, its pages' reads, its small writes and its checkpoints.
+fn add_busy_database(town: &mut Town) {
+    town.add(1, 0..1, Job { op: Op::GroupCommit, blocks: 5, depth: 1, ..commits(3400) });
+    town.add_beside(Job { op: Op::Read, blocks: 2, ..commits(1900) });
+    town.add_beside(commits(400));
+    town.add_beside(Job { blocks: 2, depth: 32, pace: Some((500, micros(500_000))), ..LOAD });
+}
+
+#[test]
+fn a_database_that_has_been_kept_waiting_is_not_taken_for_a_flood() {
+    let (mut town, _) = town(1, QUICK);
+    add_busy_database(&mut town);
+    town.run(1000);
+    town.add(24, 0..1, SCAN);
+    town.add(8, 0..1, LOAD);
+    town.stall(micros(50_000));
+    town.run(300);
+    let got = town.run(700);
+    let (wait, share) = (p99(&got[4..7]), share(&got[8..]));
+    assert!(wait < micros(3000) && share > 0.5, "{wait:?} {share}");
 }

@@ -15,6 +15,7 @@ use crate::rig::*;
 
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 const SPAN_BLOCKS: u64 = 8192;
+const LOG_BLOCKS: u64 = 512;
 
 #[derive(Clone, Copy)]
 pub struct Physics {
@@ -23,6 +24,8 @@ pub struct Physics {
     /// These two add to a request's time, and keep nobody else waiting.
     pub round_trip: Duration,
     pub flush: Duration,
+    /// Each way takes up to this much longer, at random. No answer overtakes another.
+    pub jitter: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -32,6 +35,8 @@ pub enum Op {
     /// A write and then a flush: to scattered places, or in order.
     Commit,
     Append,
+    /// One append to a circular log carries all that have fallen due, up to 1 MiB.
+    GroupCommit,
 }
 
 /// One kind of work on one volume.
@@ -66,8 +71,10 @@ pub fn share(outcomes: &[Outcome]) -> f64 {
 struct Worker {
     job: Job,
     backlog: VecDeque<Time>,
-    /// By tag: when it was due, and whether a flush is still to follow.
-    open: BTreeMap<u64, (Time, bool)>,
+    /// By tag: when its parts were due, and whether a flush is still to follow.
+    open: BTreeMap<u64, (Vec<Time>, bool)>,
+    /// Where its log ends, in parts.
+    tail: u64,
     begun: u64,
     waits: Vec<Duration>,
 }
@@ -88,6 +95,7 @@ pub struct Town {
     serial: u64,
     random: u64,
     free_at: Time,
+    answered_at: Time,
     rivals: Rivals,
 }
 
@@ -104,6 +112,7 @@ impl Town {
             serial: 0,
             random: 1,
             free_at: Time(0),
+            answered_at: Time(0),
             rivals: Rivals::default(),
         }
     }
@@ -134,7 +143,7 @@ impl Town {
     fn start(&mut self, job: Job) {
         self.schedule(self.now, Event::Due(self.workers.len()));
         let (backlog, open, waits) = Default::default();
-        self.workers.push(Worker { job, backlog, open, begun: 0, waits });
+        self.workers.push(Worker { job, backlog, open, tail: 0, begun: 0, waits });
     }
 
     /// Returns an outcome for each job, in the order in which they were added.
@@ -169,6 +178,13 @@ impl Town {
         self.free_at = self.free_at.max(self.now) + span;
     }
 
+    fn up_to(&mut self, most: Duration) -> Duration {
+        if !most.is_zero() {
+            self.random = self.random * 48271 % 0x7fff_ffff;
+        }
+        most * (self.random % 2001) as u32 / 2000
+    }
+
     fn schedule(&mut self, at: Time, event: Event) {
         self.serial += 1;
         self.events.insert((at, self.serial), event);
@@ -184,8 +200,7 @@ impl Town {
             Event::Due(index) => {
                 if let Some((count, gap)) = self.workers[index].job.pace {
                     self.workers[index].backlog.extend(vec![self.now; count]);
-                    self.random = self.random * 48271 % 0x7fff_ffff;
-                    let gap = gap * (self.random % 2001) as u32 / 1000;
+                    let gap = self.up_to(gap * 2);
                     self.schedule(self.now + gap, Event::Due(index));
                 }
                 self.refill(index);
@@ -195,21 +210,29 @@ impl Town {
     }
 
     fn refill(&mut self, index: usize) {
-        let Worker { job, backlog, open, begun, .. } = &mut self.workers[index];
+        let Worker { job, backlog, open, tail, begun, .. } = &mut self.workers[index];
         while open.len() < job.depth
             && let Some(due) = backlog.pop_front().or(job.pace.is_none().then_some(self.now))
         {
             *begun += 1;
-            let place =
-                *begun * if job.op == Op::Append { 1 } else { 7 } % (SPAN_BLOCKS / job.blocks);
+            let mut due = vec![due];
+            let place = if job.op == Op::GroupCommit {
+                due.extend(backlog.drain(..backlog.len().min(256 / job.blocks as usize - 1)));
+                let fits = (*tail + due.len() as u64) * job.blocks <= LOG_BLOCKS;
+                let place = if fits { *tail } else { 0 };
+                *tail = place + due.len() as u64;
+                place
+            } else {
+                *begun * if job.op == Op::Append { 1 } else { 7 } % (SPAN_BLOCKS / job.blocks)
+            };
             let offset = (index as u64 % 4 * SPAN_BLOCKS + place * job.blocks) * BLOCK;
-            let data = Bytes::from_static(&ZEROS[..(job.blocks * BLOCK) as usize]);
+            let data = Bytes::from_static(&ZEROS[..(job.blocks * BLOCK) as usize * due.len()]);
             let request = match job.op {
                 Op::Read => Request::Read { offset, length: data.len() as u32 },
                 _ => Request::Write { offset, data, fua: false },
             };
             let tag = (index as u64) << 32 | *begun;
-            open.insert(tag, (due, matches!(job.op, Op::Commit | Op::Append)));
+            open.insert(tag, (due, !matches!(job.op, Op::Read | Op::Write)));
             self.rigs[job.lane].lane.submit(self.now, ClientId(job.volume), tag, request);
         }
     }
@@ -225,7 +248,7 @@ impl Town {
                 worker.open.insert(done.tag, (due, false));
                 self.rigs[lane].lane.submit(self.now, done.client, done.tag, Request::Flush);
             } else {
-                worker.waits.push(self.now - due);
+                worker.waits.extend(due.iter().map(|&due| self.now - due));
                 self.refill(index);
             }
         }
@@ -239,7 +262,9 @@ impl Town {
     fn queue(&mut self, cost: u32) -> Time {
         self.longest_queue = self.longest_queue.max(self.free_at - self.now);
         self.free_at = self.free_at.max(self.now) + self.physics.unit * cost;
-        self.free_at + self.physics.round_trip
+        let jitter = self.up_to(self.physics.jitter) + self.up_to(self.physics.jitter);
+        self.answered_at = self.answered_at.max(self.free_at + self.physics.round_trip + jitter);
+        self.answered_at
     }
 
     fn serve(&mut self, lane: usize, shard: Endpoint, message: Message) {

@@ -8,6 +8,8 @@ use holdfast_block::Time;
 
 /// The quickest answer may rise by a quarter in each of these.
 const PERIOD: Duration = Duration::from_secs(5);
+/// Longer than a failover.
+const SPELL: Duration = Duration::from_secs(1);
 /// The mean of so many answers varies little, however much each of them does.
 const BATCH: u32 = 32;
 /// Answers that take this many times the quickest on average have queued, even if they always have.
@@ -45,6 +47,9 @@ impl Quickest {
 pub struct Baseline {
     answers: Quickest,
     batches: Quickest,
+    /// The least batch of the last spell, and of this one so far.
+    recent: [Duration; 2],
+    spell_ends: Time,
     /// Of the batch that is not yet whole.
     count: u32,
     sum: Duration,
@@ -55,8 +60,23 @@ impl Baseline {
         self.note_unusual(now, took);
         (self.count, self.sum) = (self.count + 1, self.sum + took);
         if self.count == BATCH {
-            self.batches.note(now, std::mem::take(&mut self.sum) / std::mem::take(&mut self.count));
+            let mean = std::mem::take(&mut self.sum) / std::mem::take(&mut self.count);
+            self.batches.note(now, mean);
+            if now >= self.spell_ends {
+                (self.recent, self.spell_ends) = ([self.recent[1], mean], now + SPELL);
+            }
+            self.recent[1] = self.recent[1].min(mean);
         }
+    }
+
+    /// Keeps it from rising for a while. For a sender that is getting plenty, and so may be making a queue.
+    pub fn hold(&mut self, now: Time) {
+        (self.answers.period_ends, self.batches.period_ends) = (now + PERIOD, now + PERIOD);
+    }
+
+    /// Answers have taken at least this long on average, throughout the last second or two.
+    pub fn lasting(&self) -> Duration {
+        self.recent[0].min(self.recent[1])
     }
 
     /// For an answer that has probably queued behind its sender's other work.
@@ -68,9 +88,10 @@ impl Baseline {
         self.answers.get()
     }
 
-    pub fn usual(&self) -> Duration {
-        let mean = self.batches.known.unwrap_or_else(|| self.sum / self.count.max(1));
-        mean.clamp(self.quickest(), self.quickest() * MOST_SPREAD)
+    /// How much longer than the quickest they usually take.
+    pub fn spread(&self) -> Option<Duration> {
+        let mean = self.batches.known.or_else(|| self.sum.checked_div(self.count))?;
+        Some(mean.min(self.quickest() * MOST_SPREAD).saturating_sub(self.quickest()))
     }
 }
 
@@ -83,6 +104,6 @@ mod tests {
         let (mut baseline, ms) = (Baseline::default(), Duration::from_millis);
         (0..320).for_each(|it| baseline.note(Time(it), ms(2 + it % 2 * 20)));
         (320..9000).for_each(|it| baseline.note(Time(it), ms(50)));
-        assert_eq!((baseline.quickest(), baseline.usual()), (ms(2), ms(12)));
+        assert_eq!((baseline.quickest(), baseline.spread()), (ms(2), Some(ms(10))));
     }
 }

@@ -26,6 +26,8 @@ use path::Path;
 const PROMPT_QUEUE: Duration = Duration::from_millis(40);
 /// Where answers usually take longer than this, the same rate keeps more work outstanding.
 const QUICK_ANSWER: Duration = Duration::from_micros(600);
+/// The same, for a path that has only lately become slower. The lane's gates let no flood delay answers so long.
+const SLOW_ANSWER: Duration = Duration::from_millis(2);
 /// A lane's guarantee grows with that up to so many times. Beyond, it must show that it makes no queue.
 const MOST_SLOWNESS: f32 = 4.0;
 /// A lane is guaranteed what so many shards would give it.
@@ -68,7 +70,8 @@ pub struct Ticket {
     shard: ShardId,
     direction: Direction,
     sent_at: Time,
-    is_heavy: bool,
+    /// It is light and small, so its time says what the path is like.
+    is_typical: bool,
     link: Option<(Place, Turn)>,
     lane: Option<(Place, Turn)>,
     /// The link's gate is filling, so it needs to hear when a write is held.
@@ -164,7 +167,15 @@ impl Scheduler {
     }
 
     fn slowness(&self, direction: Direction) -> f32 {
-        self.baselines[direction as usize].usual().div_duration_f32(QUICK_ANSWER).max(1.0)
+        self.usual(direction).div_duration_f32(QUICK_ANSWER).max(1.0)
+    }
+
+    /// Reads that vary more than commits do have queued behind each other.
+    fn usual(&self, direction: Direction) -> Duration {
+        let spreads = self.baselines.iter().filter_map(Baseline::spread);
+        let own = &self.baselines[direction as usize];
+        let spread = if direction == Direction::Read { spreads.min() } else { own.spread() };
+        own.quickest() + spread.unwrap_or_default()
     }
 
     pub fn note_light(&mut self, now: Time, volume: VolumeId) {
@@ -188,8 +199,9 @@ impl Scheduler {
         direction: Direction,
     ) -> Conditions {
         let link = shard.and_then(|it| self.links.get(&it));
+        let lasting = self.baselines[direction as usize].lasting().div_duration_f32(SLOW_ANSWER);
         Conditions {
-            leeway: self.rules.leeway * self.slowness(direction),
+            leeway: self.rules.leeway * self.slowness(direction).max(lasting),
             is_congested: link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
             unsaved: 0,
         }
@@ -254,7 +266,7 @@ impl Scheduler {
             shard,
             direction,
             sent_at: now,
-            is_heavy: class.is_heavy(),
+            is_typical: !class.is_heavy() && cost <= cost_of(8),
             link,
             lane,
             wants_arrival,
@@ -302,9 +314,9 @@ impl Scheduler {
         let Some(mut ticket) = ticket else { return };
         let took = now - ticket.sent_at;
         let baseline = &mut self.baselines[ticket.direction as usize];
-        match ticket.is_heavy {
-            true => baseline.note_unusual(now, took),
-            false => baseline.note(now, took),
+        match ticket.is_typical {
+            true => baseline.note(now, took),
+            false => baseline.note_unusual(now, took),
         }
         if let Some((place, turn)) = ticket.lane.take() {
             let guarantee = self.rules.bulk_window
@@ -316,11 +328,20 @@ impl Scheduler {
             // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
             let rivals = self.links[&ticket.shard].rivals.max(1);
             let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
-            let least =
-                guarantee as f32 * shards.min(MOST_SHARDS) * self.slowness(ticket.direction);
+            let least = guarantee as f32
+                * shards.min(MOST_SHARDS)
+                * self.slowness(ticket.direction).min(MOST_SLOWNESS);
             // Drives that flush back to back make a write wait for a flush and a half.
-            let baseline = &self.baselines[ticket.direction as usize];
-            let allowed = (baseline.quickest() * 3 / 2).max(baseline.usual() * 9 / 8) + LANE_QUEUE;
+            let quickest = self.baselines[ticket.direction as usize].quickest();
+            let unqueued = self.usual(ticket.direction) * 9 / 8;
+            let size = self.gate((place, ticket.direction)).window.size() as f32;
+            if size >= least * 2.0 {
+                self.baselines[ticket.direction as usize].hold(now);
+            }
+            let allowed = match size < (least * MOST_GROWTH).floor() {
+                true => unqueued.max(quickest * 3 / 2) + LANE_QUEUE,
+                false => unqueued,
+            };
             let most = if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX };
             let most = if crate::flow::knob(5) || place == Place::Busy { most } else { least };
             let terms = Terms { allowed, least, most };

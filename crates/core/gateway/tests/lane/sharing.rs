@@ -177,3 +177,34 @@ fn light_writes_that_never_pause_do_not_starve_the_rest() {
     });
     assert!(has_begun);
 }
+
+#[test]
+fn a_flood_that_delays_nobody_keeps_its_depth() {
+    let (mut rig, mut in_flight) = (crowded(), 0);
+    for _ in 0..200 {
+        for block in 0..256 {
+            if rig.lane.has_room(CLIENT) {
+                rig.submit_as(CLIENT, write(block * 2, 1));
+            }
+        }
+        rig.settle();
+        in_flight = blocks_unsaved(&rig);
+        rig.pass(3);
+        rig.save();
+    }
+    assert_eq!(in_flight, 256);
+}
+
+#[test]
+fn a_busy_committer_is_no_flood() {
+    let mut rig = crowded();
+    for round in 0..100 {
+        for block in 0..64 {
+            assert_eq!(rig.ask(write(block, 1)), DONE, "{round} {block}");
+            rig.submit_as(CLIENT, Request::Flush);
+        }
+        rig.pass(8);
+        rig.save();
+        assert!(!rig.groups[0].last_was_heavy, "{round}");
+    }
+}

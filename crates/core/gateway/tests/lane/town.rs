@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Block, Content, Payload, Time, Version, VolumeId};
-use holdfast_gateway::{ClientId, GuestId, Origin, Request};
+use holdfast_gateway::{ClientId, Fairness, GuestId, Limits, Origin, Request};
 use holdfast_map::{Attachment, AttachmentId, Attachments, Endpoint, SavedReceipt};
 use holdfast_share::{Rivals, cost_of};
 use holdfast_wire::stream::{self, Load, Progress, Reply, ToLane, ToPrimary};
@@ -101,7 +101,16 @@ pub struct Town {
 
 impl Town {
     pub fn new(lanes: usize, physics: Physics) -> Self {
-        let rigs: Vec<_> = (0..lanes).map(|_| Rig::new()).collect();
+        Self::of((0..lanes).map(|_| Rig::new()).collect(), physics)
+    }
+
+    /// Its one lane holds nothing back.
+    pub fn lawless(physics: Physics) -> Self {
+        let fairness = Fairness { first_window: 1 << 24, bulk_window: 1 << 24, leeway: 1e6 };
+        Self::of(vec![Rig::with_limits(Limits { fairness, ..Limits::default() })], physics)
+    }
+
+    fn of(rigs: Vec<Rig>, physics: Physics) -> Self {
         Self {
             physics,
             longest_queue: Duration::ZERO,

@@ -16,9 +16,9 @@ const LEAST_RATE: f32 = 5.0 * cost_of(1) as f32;
 const MOST_EARNED: f32 = 5000.0 * cost_of(1) as f32;
 /// A sender may use this many times its earned rate, so that it can make up for a stall.
 const HEADROOM: f32 = 2.0;
-/// It may save up two small requests, and its rate for this many seconds.
+/// It may save up one small request, and its rate for this many seconds.
 const SECONDS_SAVED: f32 = 0.05;
-const LEAST_SAVED: f32 = 2.0 * cost_of(1) as f32;
+const LEAST_SAVED: f32 = cost_of(2) as f32;
 
 #[derive(Default)]
 pub struct Allowance {

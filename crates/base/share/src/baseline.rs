@@ -8,8 +8,6 @@ use holdfast_block::Time;
 
 /// The quickest answer may rise by a quarter in each of these.
 const PERIOD: Duration = Duration::from_secs(5);
-/// Longer than a failover.
-const SPELL: Duration = Duration::from_secs(1);
 /// The mean of so many answers varies little, however much each of them does.
 const BATCH: u32 = 32;
 /// Answers that take this many times the quickest on average have queued, even if they always have.
@@ -47,9 +45,6 @@ impl Quickest {
 pub struct Baseline {
     answers: Quickest,
     batches: Quickest,
-    /// The least batch of the last spell, and of this one so far.
-    recent: [Duration; 2],
-    spell_ends: Time,
     /// Of the batch that is not yet whole.
     count: u32,
     sum: Duration,
@@ -62,21 +57,12 @@ impl Baseline {
         if self.count == BATCH {
             let mean = std::mem::take(&mut self.sum) / std::mem::take(&mut self.count);
             self.batches.note(now, mean);
-            if now >= self.spell_ends {
-                (self.recent, self.spell_ends) = ([self.recent[1], mean], now + SPELL);
-            }
-            self.recent[1] = self.recent[1].min(mean);
         }
     }
 
     /// Keeps it from rising for a while. For a sender that is getting plenty, and so may be making a queue.
     pub fn hold(&mut self, now: Time) {
         (self.answers.period_ends, self.batches.period_ends) = (now + PERIOD, now + PERIOD);
-    }
-
-    /// Answers have taken at least this long on average, throughout the last second or two.
-    pub fn lasting(&self) -> Duration {
-        self.recent[0].min(self.recent[1])
     }
 
     /// For an answer that has probably queued behind its sender's other work.

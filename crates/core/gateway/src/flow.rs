@@ -105,8 +105,8 @@ impl Kind {
     /// Of one that is no append. What is less than a page is no part of a checkpoint.
     pub fn of_write(bytes: &Range<u64>, has_log: bool) -> Self {
         match (bytes.end - bytes.start) >> 10 {
+            8..=16 if has_log => Self::Checkpoint,
             ..8 => Self::SmallWrites,
-            8..=16 if has_log && knob(3) => Self::Checkpoint,
             _ => Self::OtherWrites,
         }
     }
@@ -131,8 +131,12 @@ impl Kind {
 pub struct Conditions {
     /// Multiplies the depths of a light flow. The same work keeps more outstanding on slower drives.
     pub leeway: f32,
+    /// The same for a busy flow. It is no less.
+    pub busy_leeway: f32,
     /// The link that the request will take has a queue.
     pub is_congested: bool,
+    /// The volume flushes after every write or two.
+    pub is_committing: bool,
     /// The blocks that have been acknowledged, and are not yet durable.
     pub unsaved: u32,
 }
@@ -161,30 +165,29 @@ impl Flow {
         &mut self,
         now: Time,
         (kind, cost): (Kind, u32),
-        Conditions { leeway, is_congested, unsaved }: Conditions,
+        Conditions { leeway, busy_leeway, is_congested, is_committing, unsaved }: Conditions,
     ) -> Class {
         self.unsaved = self.unsaved.min(unsaved);
         self.update(now);
         (self.unanswered, self.unsaved) = (self.unanswered + cost, unsaved);
         let (most, mean) = kind.light_depths();
-        let depths = (self.depth() / most).max(self.mean_depth / mean) / leeway;
+        let depths = (self.depth() / most).max(self.mean_depth / mean);
         // So that a flow which has calmed down is soon seen to have.
-        self.mean_depth = self.mean_depth.min(2.0 * BUSY_DEPTHS * mean * leeway);
+        self.mean_depth = self.mean_depth.min(2.0 * BUSY_DEPTHS * mean * busy_leeway);
         self.requests += 1;
-        let is_light = depths <= 1.0;
+        let is_light = depths <= leeway;
         let is_shallow = match kind {
             Kind::Checkpoint => is_light,
+            Kind::SmallWrites | Kind::OtherWrites if is_committing && cost <= cost_of(2) => true,
             // The longer a log is kept waiting, the larger its next append, so only their number counts.
-            Kind::Appends if self.requests <= MOST_APPENDS && knob(0) => true,
-            _ => depths <= BUSY_DEPTHS,
+            Kind::Appends if self.requests <= MOST_APPENDS => true,
+            _ => depths <= BUSY_DEPTHS * busy_leeway,
         };
         if cost > if kind == Kind::Appends { MOST_APPENDED } else { MOST_SMALL } {
             return Class::Bulk;
         }
         let is_prompt = self.prompt.draw(now, cost, is_light, is_congested);
-        let is_usual = kind != Kind::Checkpoint
-            && self.busy.draw(now, cost, is_shallow, is_congested)
-            && knob(1);
+        let is_usual = kind != Kind::Checkpoint && self.busy.draw(now, cost, is_shallow, false);
         match () {
             () if is_prompt => Class::Prompt { is_light },
             () if is_light => Class::Light,
@@ -207,11 +210,4 @@ impl Flow {
         self.mean_depth +=
             (self.depth() - self.mean_depth) * span.div_duration_f32(MEAN_OVER).min(1.0);
     }
-}
-
-/// For an experiment: whether this change is left on.
-pub fn knob(number: u32) -> bool {
-    static OFF: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("SHARE_OFF").map_or(0, |it| it.parse().unwrap()));
-    *OFF >> number & 1 == 0
 }

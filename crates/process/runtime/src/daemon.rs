@@ -15,6 +15,8 @@ use crate::{Log, memory};
 
 /// From sysexits.h. The systemd units do not restart a process that ends with it.
 pub(crate) const EX_CONFIG: i32 = 78;
+/// More than a gateway or a server has in a fleet of a thousand. Their table takes 512 KiB.
+const DESCRIPTORS: u64 = 1 << 16;
 
 /// The operator's request to stop, once it comes.
 pub struct Termination(Signals);
@@ -64,11 +66,19 @@ pub fn become_daemon() -> io::Result<Termination> {
         Log::drain();
         process::abort();
     }));
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+    if let Err(error) = make_room_for_descriptors() {
         tracing::warn!("could not raise the limit on open files: {error}");
     }
     Termination::catch()
+}
+
+/// When the kernel doubles a process's table of descriptors, it stops the thread for tens of
+/// milliseconds. So that is done now, and not by a worker that accepts a connection.
+fn make_room_for_descriptors() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let highest = maximum.map_or(DESCRIPTORS, |it| it.min(DESCRIPTORS)) - 1;
+    Ok(rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32).map(drop)?)
 }
 
 /// A number that no earlier start has drawn.

@@ -7,6 +7,7 @@
 //! Invariant: only work that is on the wire holds a place in a gate, so work that waits for anything
 //! else holds nobody up. Whoever is refused stands in that gate's line, and is called when it opens.
 
+mod overload;
 mod path;
 
 use std::collections::BTreeSet;
@@ -20,22 +21,25 @@ use rustc_hash::FxHashMap;
 use crate::config::Fairness;
 use crate::flow::{Class, Conditions};
 use crate::timers::RouteUser;
+use overload::Overload;
 use path::Path;
 
 /// Prompt work yields only to a longer queue than the rest does, in whatever lane that is.
 const PROMPT_QUEUE: Duration = Duration::from_millis(40);
 /// Where answers usually take longer than this, the same rate keeps more work outstanding.
 const QUICK_ANSWER: Duration = Duration::from_micros(600);
-/// The same, for a path that has only lately become slower. The lane's gates let no flood delay answers so long.
-const SLOW_ANSWER: Duration = Duration::from_millis(2);
-/// A lane's guarantee grows with that up to so many times. Beyond, it must show that it makes no queue.
+/// The same for the latest answers. The lane's gates let no flood delay them so long.
+const SLOW_ANSWER: Duration = Duration::from_micros(1500);
+/// Bulk work's guarantee grows with that up to so many times. Beyond, it must show that it makes no queue.
 const MOST_SLOWNESS: f32 = 4.0;
-/// A lane is guaranteed what so many shards would give it.
+/// A lane's busy work is guaranteed what so many shards would give it, and its bulk work what one would.
 const MOST_SHARDS: f32 = 2.0;
 /// Lanes that share a shard all hear the same good news, so each grows to only so many times its guarantee.
 const MOST_GROWTH: f32 = 4.0;
 /// On very quick drives, the threads and the network alone vary by this much.
-const LANE_QUEUE: Duration = Duration::from_micros(150);
+const BUSY_QUEUE: Duration = Duration::from_micros(150);
+/// The time of a larger message says more of its size than of the path.
+const MOST_TYPICAL: u32 = cost_of(8);
 /// Busy work is guaranteed this many times what bulk work is.
 const BUSY_WINDOWS: u32 = 4;
 /// Background work is charged this many times its cost, and so gets that much less than a tenant.
@@ -70,8 +74,8 @@ pub struct Ticket {
     shard: ShardId,
     direction: Direction,
     sent_at: Time,
-    /// It is light and small, so its time says what the path is like.
-    is_typical: bool,
+    class: Class,
+    cost: u32,
     link: Option<(Place, Turn)>,
     lane: Option<(Place, Turn)>,
     /// The link's gate is filling, so it needs to hear when a write is held.
@@ -109,7 +113,10 @@ pub struct Scheduler {
     bulk: [Gate; 2],
     /// Until the drives have done.
     baselines: [Baseline; 2],
+    /// The mean of the last dozen or so of those that were no bulk work, with whatever queue they met.
+    latest: [Duration; 2],
     links: FxHashMap<ShardId, Link>,
+    overloads: [Overload; 2],
     /// The gates whose lines are not empty.
     contended: BTreeSet<GateId>,
     /// Who may send one message past the lines.
@@ -132,6 +139,8 @@ impl Scheduler {
             busy: Gate::pair(rules.bulk_window * BUSY_WINDOWS),
             bulk: Gate::pair(rules.bulk_window),
             baselines: Default::default(),
+            latest: Default::default(),
+            overloads: Default::default(),
             links: FxHashMap::default(),
             contended: BTreeSet::new(),
             called: None,
@@ -170,6 +179,12 @@ impl Scheduler {
         self.usual(direction).div_duration_f32(QUICK_ANSWER).max(1.0)
     }
 
+    /// Busy work is judged by its rate and guaranteed one, however long answers take at present.
+    fn present_slowness(&self, direction: Direction) -> f32 {
+        let latest = self.latest[direction as usize];
+        self.slowness(direction).max(latest.div_duration_f32(SLOW_ANSWER))
+    }
+
     /// Reads that vary more than commits do have queued behind each other.
     fn usual(&self, direction: Direction) -> Duration {
         let spreads = self.baselines.iter().filter_map(Baseline::spread);
@@ -199,10 +214,11 @@ impl Scheduler {
         direction: Direction,
     ) -> Conditions {
         let link = shard.and_then(|it| self.links.get(&it));
-        let lasting = self.baselines[direction as usize].lasting().div_duration_f32(SLOW_ANSWER);
         Conditions {
-            leeway: self.rules.leeway * self.slowness(direction).max(lasting),
+            leeway: self.rules.leeway * self.slowness(direction),
+            busy_leeway: self.rules.leeway * self.present_slowness(direction),
             is_congested: link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
+            is_committing: false,
             unsaved: 0,
         }
     }
@@ -262,15 +278,7 @@ impl Scheduler {
         let link = Some((link, gate.window.take(now, cost)));
         let wants_arrival = gate.window.in_flight() > gate.window.size() / 2
             || self.links[&shard].paths[direction as usize].is_congested(now);
-        Some(Ticket {
-            shard,
-            direction,
-            sent_at: now,
-            is_typical: !class.is_heavy() && cost <= cost_of(8),
-            link,
-            lane,
-            wants_arrival,
-        })
+        Some(Ticket { shard, direction, sent_at: now, class, cost, link, lane, wants_arrival })
     }
 
     /// The message and its answer have crossed the network. It spent `in_store` at a drive.
@@ -280,12 +288,19 @@ impl Scheduler {
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
-        let path = &mut self.link(ticket.shard).paths[ticket.direction as usize];
-        path.note_answer(now, took);
+        let is_waiting = !self.gate((Place::Link(ticket.shard), ticket.direction)).line.is_empty();
+        let overload = &mut self.overloads[ticket.direction as usize];
+        let path = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths
+            [ticket.direction as usize];
+        path.note_answer(now, took, overload.is_held(now));
+        if !ticket.class.is_prompt() {
+            overload.note_answer(now, ticket.cost, path.has_long_queue(now), is_waiting);
+        }
         // Very many links may share one wire, so the rest is guaranteed under one small request.
         let (queue, requests) = match place {
             Place::Prompt(_) => (PROMPT_QUEUE, 1.0),
-            _ => (path.allowed_queue(now, is_crowded), 0.5),
+            // Floods alone may have the longer queue, in which their requests make larger batches.
+            _ => (path.allowed_queue(now, is_crowded && overload.is_held(now)), 0.25),
         };
         let least = requests * cost_of(1) as f32;
         let terms = Terms { allowed: path.distance() + queue, least, most: f32::MAX };
@@ -313,41 +328,44 @@ impl Scheduler {
     pub fn finish(&mut self, now: Time, ticket: Option<Ticket>) {
         let Some(mut ticket) = ticket else { return };
         let took = now - ticket.sent_at;
+        if ticket.class < Class::Bulk {
+            let latest = &mut self.latest[ticket.direction as usize];
+            *latest = (*latest * 15 + took) / 16;
+        }
         let baseline = &mut self.baselines[ticket.direction as usize];
-        match ticket.is_typical {
+        match !ticket.class.is_heavy() && ticket.cost <= MOST_TYPICAL {
             true => baseline.note(now, took),
             false => baseline.note_unusual(now, took),
         }
         if let Some((place, turn)) = ticket.lane.take() {
-            let guarantee = self.rules.bulk_window
-                * if place == Place::Busy {
-                    BUSY_WINDOWS * if crate::flow::knob(6) { 1 } else { 4 }
-                } else {
-                    1
-                };
-            // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
-            let rivals = self.links[&ticket.shard].rivals.max(1);
-            let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
-            let least = guarantee as f32
-                * shards.min(MOST_SHARDS)
-                * self.slowness(ticket.direction).min(MOST_SLOWNESS);
-            // Drives that flush back to back make a write wait for a flush and a half.
-            let quickest = self.baselines[ticket.direction as usize].quickest();
-            let unqueued = self.usual(ticket.direction) * 9 / 8;
-            let size = self.gate((place, ticket.direction)).window.size() as f32;
-            if size >= least * 2.0 {
+            let terms = self.terms(now, (place, ticket.direction), ticket.shard);
+            if self.gate((place, ticket.direction)).window.size() as f32 >= terms.least * 2.0 {
                 self.baselines[ticket.direction as usize].hold(now);
             }
-            let allowed = match size < (least * MOST_GROWTH).floor() {
-                true => unqueued.max(quickest * 3 / 2) + LANE_QUEUE,
-                false => unqueued,
-            };
-            let most = if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX };
-            let most = if crate::flow::knob(5) || place == Place::Busy { most } else { least };
-            let terms = Terms { allowed, least, most };
             self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
         }
         self.cancel(now, Some(ticket));
+    }
+
+    /// For one of the lane's own gates.
+    fn terms(&self, now: Time, (place, direction): GateId, shard: ShardId) -> Terms {
+        // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
+        let rivals = self.links[&shard].rivals.max(1);
+        let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
+        let (usual, slowness) = (self.usual(direction), self.slowness(direction));
+        let (windows, allowed) = match place {
+            Place::Busy => (
+                BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction),
+                usual * 3 / 2 + BUSY_QUEUE,
+            ),
+            _ => (
+                shards.min(1.0)
+                    * slowness.min(MOST_SLOWNESS).max(self.present_slowness(direction) / slowness),
+                usual * 9 / 8,
+            ),
+        };
+        let least = self.rules.bulk_window as f32 * windows;
+        Terms { allowed, least, most: if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX } }
     }
 
     /// Gives up its places, and learns nothing from it.

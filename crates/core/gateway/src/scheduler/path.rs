@@ -1,7 +1,7 @@
-//! Whether the way to a shard has a standing queue.
+//! Whether the way to a shard has a queue, and whether it is overloaded.
 //!
-//! Invariant: one quick answer ends the suspicion. A busy machine delays many answers, but only a
-//! queue delays them all. A delay that sending less has not shortened is no reason to send less.
+//! Invariant: only a long delay of every answer is an overload. Jitter and busy machines delay many
+//! answers, but only so far, and sending less would not help. An overload's queue grows until it is stopped.
 
 use std::time::Duration;
 
@@ -9,34 +9,58 @@ use holdfast_block::Time;
 use holdfast_share::Baseline;
 
 /// The queue that an overloaded path is held to, if the path is short.
-const STANDING_QUEUE: Duration = Duration::from_millis(4);
-/// What any other may have on average. It is far less than any peer's patience.
-const PASSING_QUEUE: Duration = Duration::from_millis(25);
+const SHORT_QUEUE: Duration = Duration::from_millis(4);
+/// A queue that stands at this length is an overload's.
+const LONG_QUEUE: Duration = Duration::from_millis(18);
+/// What any path may have on average. It is far less than any peer's patience.
+const LONGEST_QUEUE: Duration = Duration::from_millis(25);
 /// No path in a data centre is longer. So a queue that never drains is not taken for distance.
 const LONGEST: Duration = Duration::from_millis(30);
 /// A queue stands when it has delayed so many answers in a row, for so long.
 const ANSWERS_IN_A_ROW: u32 = 8;
 const STANDS_AFTER: Duration = Duration::from_millis(100);
-const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
+const STANDS_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Path {
     baseline: Baseline,
-    /// How many answers in a row have been delayed, and when the first of them came.
-    delayed: Option<(u32, Time)>,
-    overloaded_until: Time,
+    /// The answers that have met any queue, and a long one.
+    queued: Run,
+    long_queued: Run,
+    stands_until: Time,
+}
+
+/// How many answers in a row have been late, and when the first of them came.
+#[derive(Default)]
+struct Run(Option<(u32, Time)>);
+
+impl Run {
+    fn note(&mut self, now: Time, is_late: bool) {
+        let (count, since) = self.0.unwrap_or((0, now));
+        self.0 = is_late.then_some((count.saturating_add(1), since));
+    }
+
+    fn has_lasted(&self, now: Time) -> Option<Duration> {
+        self.0.filter(|it| it.0 >= ANSWERS_IN_A_ROW).map(|(_, since)| now - since)
+    }
 }
 
 impl Path {
-    pub fn note_answer(&mut self, now: Time, took: Duration) {
-        self.baseline.note(now, took);
-        let (count, since) = self.delayed.take().unwrap_or((0, now));
-        if took > self.distance() + self.standing_queue() * 5 / 8 {
-            self.delayed = Some((count.saturating_add(1), since));
-            if count >= ANSWERS_IN_A_ROW && now - since >= STANDS_AFTER {
-                self.overloaded_until = now + OVERLOAD_LASTS;
-            }
+    pub fn note_answer(&mut self, now: Time, took: Duration, is_held: bool) {
+        if is_held {
+            self.baseline.hold(now);
         }
+        self.baseline.note(now, took);
+        let queue = took.saturating_sub(self.distance());
+        self.queued.note(now, queue > self.short_queue() * 5 / 8);
+        self.long_queued.note(now, queue > LONG_QUEUE);
+        if self.queued.has_lasted(now) >= Some(STANDS_AFTER) {
+            self.stands_until = now + STANDS_FOR;
+        }
+    }
+
+    pub fn has_long_queue(&self, now: Time) -> bool {
+        self.long_queued.has_lasted(now) >= Some(STANDS_AFTER / 2)
     }
 
     /// What an answer may take with no queue: as far above the usual time as the quickest is below it.
@@ -44,21 +68,16 @@ impl Path {
         (self.baseline.quickest() + self.baseline.spread().unwrap_or_default() * 2).min(LONGEST)
     }
 
-    fn standing_queue(&self) -> Duration {
-        (self.distance() * 2).clamp(STANDING_QUEUE, PASSING_QUEUE)
+    fn short_queue(&self) -> Duration {
+        (self.distance() * 2).clamp(SHORT_QUEUE, LONGEST_QUEUE)
     }
 
-    /// It is overloaded, or seems about to be.
+    /// It has a standing queue, or seems about to.
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.overloaded_until || self.delayed.is_some_and(|it| it.0 >= ANSWERS_IN_A_ROW)
+        now < self.stands_until || self.queued.has_lasted(now).is_some()
     }
 
-    /// Floods alone may have the longer one, in which their requests make larger batches.
-    pub fn allowed_queue(&self, now: Time, is_crowded: bool) -> Duration {
-        let may_drain = self.baseline.lasting() < self.distance() + self.standing_queue() * 2;
-        match is_crowded && self.is_congested(now) && may_drain {
-            true => self.standing_queue(),
-            false => PASSING_QUEUE,
-        }
+    pub fn allowed_queue(&self, now: Time, is_held: bool) -> Duration {
+        if is_held && self.is_congested(now) { self.short_queue() } else { LONGEST_QUEUE }
     }
 }

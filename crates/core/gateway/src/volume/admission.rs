@@ -38,9 +38,7 @@ impl Volume {
 
     /// Whether all that its guests have lately asked for is bulk work, which is in a neighbour's way in this lane.
     pub fn makes_way(&self, cx: &Context) -> bool {
-        self.urgency.is_all_bulk(cx.now)
-            && cx.scheduler.is_crowded(cx.now, self.spec().id, None)
-            && flow::knob(4)
+        self.urgency.is_all_bulk(cx.now) && cx.scheduler.is_crowded(cx.now, self.spec().id, None)
     }
 
     /// Whether a visitor's read should go unanswered for now. It is asked again.
@@ -94,8 +92,11 @@ impl Volume {
             }
             _ => 0,
         };
-        let conditions =
-            Conditions { unsaved, ..cx.scheduler.conditions(cx.now, shard, direction) };
+        let conditions = Conditions {
+            unsaved,
+            is_committing: self.appends.is_committing(),
+            ..cx.scheduler.conditions(cx.now, shard, direction)
+        };
         let blocks = (bytes.end - bytes.start).div_ceil(BLOCK_BYTES as u64) as u32;
         let weight = (kind, flow::cost(blocks, moves_data));
         let class = self.outstanding.requests.classify(cx.now, request, weight, conditions);

@@ -16,6 +16,8 @@ const WRITES_REMEMBERED: usize = 16;
 const LOGS_REMEMBERED: usize = 4;
 /// A log counts as being in use until so many other writes have come since its last steady append.
 const LOG_LASTS: u16 = 256;
+/// A guest may begin as many commits at once as its queue has room for.
+const MOST_VOUCHED: u16 = 256;
 
 /// Where a write ended, and how many flushes had come before it.
 #[derive(Clone, Copy)]
@@ -33,6 +35,8 @@ pub struct Appends {
     logs: VecDeque<Tail>,
     others: VecDeque<Tail>,
     log_lasts: u16,
+    /// Each flush vouches for two writes, up to [`MOST_VOUCHED`].
+    vouched: u16,
 }
 
 impl Appends {
@@ -52,6 +56,11 @@ impl Appends {
 
     pub fn note_flush(&mut self) {
         self.flushes += 1;
+        self.vouched = (self.vouched + 2).min(MOST_VOUCHED);
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.vouched > 0
     }
 
     /// Returns whether it is an append. A write with FUA brings its own flush.
@@ -67,7 +76,7 @@ impl Appends {
             let is_next = |it: &Tail| is_continued(it) || may_wrap && it.origin == bytes.start;
             tails.remove(tails.iter().position(|it| it.flushes < flushes && is_next(it))?)
         };
-        let log = take(&mut self.logs, crate::flow::knob(2));
+        let log = take(&mut self.logs, true);
         self.log_lasts = if log.is_some() { LOG_LASTS } else { self.log_lasts.saturating_sub(1) };
         let earlier = log.or_else(|| take(&mut self.others, false));
         let origin = earlier.map_or(bytes.start, |it| it.origin);
@@ -78,7 +87,10 @@ impl Appends {
         };
         tails.truncate(most - 1);
         tails.push_front(own);
-        self.flushes += u64::from(fua);
+        self.vouched = self.vouched.saturating_sub(1);
+        if fua {
+            self.note_flush();
+        }
         is_append
     }
 }

@@ -3,15 +3,19 @@
 use std::time::Duration;
 
 use crate::town::*;
-macro_rules! assert { ($c:expr, $($t:tt)*) => { eprintln!("{} {} {}", if $c {"ok "} else {"BAD"}, std::thread::current().name().unwrap().chars().skip(12).take(30).collect::<String>(), format!($($t)*)) } } //TEMP
 
 const fn micros(count: u64) -> Duration {
     Duration::from_micros(count)
 }
 
 /// About 700 MiB/s.
-const QUICK: Physics =
-    Physics { unit: micros(5), round_trip: micros(200), flush: micros(20), jitter: Duration::ZERO };
+const QUICK: Physics = Physics {
+    unit: micros(5),
+    round_trip: micros(200),
+    flush: micros(20),
+    jitter: Duration::ZERO,
+    turn: Duration::ZERO,
+};
 const SLOW_DRIVES: Physics = Physics { flush: micros(2000), ..QUICK };
 /// 2,500 commits a second.
 const THIN: Physics = Physics { unit: micros(100), ..QUICK };
@@ -241,15 +245,25 @@ fn a_database_that_has_been_kept_waiting_is_not_taken_for_a_flood() {
 
 #[test]
 fn a_path_that_has_become_slower_still_carries_a_growing_load() {
-    let mut town = Town::new(1, QUICK);
-    add_skewed(&mut town, 16, 1000.0);
-    town.run(1000);
-    town.physics = Physics { round_trip: micros(2000), jitter: micros(10_000), ..QUICK };
-    add_skewed(&mut town, 16, 6000.0);
-    town.run(4000);
-    let wait = p99(&town.run(1000));
-    // A commit takes up to three round trips here.
-    assert!(wait < micros(66_000), "{wait:?}");
+    let jittery = Physics { round_trip: micros(2000), jitter: micros(10_000), ..QUICK };
+    let busy = Physics { round_trip: micros(5000), turn: micros(10_000), ..QUICK };
+    for physics in [jittery, busy, Physics { round_trip: micros(6000), ..QUICK }] {
+        let mut town = Town::new(1, QUICK);
+        add_skewed(&mut town, 16, 1000.0);
+        town.run(1000);
+        town.physics = physics;
+        add_skewed(&mut town, 16, 6000.0);
+        town.run(500);
+        // It looks like an overload for a moment.
+        town.physics.round_trip += micros(20_000);
+        town.run(200);
+        town.physics = physics;
+        town.run(2000);
+        let wait = p99(&town.run(1000));
+        // A commit takes up to three round trips here.
+        let longest = physics.round_trip + physics.jitter * 2 + physics.turn;
+        assert!(wait < longest * 3 + micros(1000), "{wait:?}");
+    }
 }
 
 #[test]

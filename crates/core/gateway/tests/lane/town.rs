@@ -26,6 +26,8 @@ pub struct Physics {
     pub flush: Duration,
     /// Each way takes up to this much longer, at random. No answer overtakes another.
     pub jitter: Duration,
+    /// A busy event loop answers only this often.
+    pub turn: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -272,7 +274,9 @@ impl Town {
         self.longest_queue = self.longest_queue.max(self.free_at - self.now);
         self.free_at = self.free_at.max(self.now) + self.physics.unit * cost;
         let jitter = self.up_to(self.physics.jitter) + self.up_to(self.physics.jitter);
-        self.answered_at = self.answered_at.max(self.free_at + self.physics.round_trip + jitter);
+        let turn_ends =
+            Time(self.free_at.0.next_multiple_of(self.physics.turn.as_nanos().max(1) as u64));
+        self.answered_at = self.answered_at.max(turn_ends + self.physics.round_trip + jitter);
         self.answered_at
     }
 

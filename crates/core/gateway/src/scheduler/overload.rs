@@ -1,0 +1,57 @@
+//! Whether a lane holds its links' queues short. It has one for each direction, since they may share one full wire.
+//!
+//! Invariant: it does so only after a long queue has stood, and only while that costs little. A full
+//! wire carries as much with a short queue. A path that is slow for any other reason carries far less.
+
+use std::time::Duration;
+
+use holdfast_block::Time;
+
+const RATE_OVER: Duration = Duration::from_millis(200);
+const HELD_FOR: Duration = Duration::from_millis(500);
+const FUTILE_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Overload {
+    state: State,
+    /// The cost of the work that it could have held back, answered in about the last [`RATE_OVER`].
+    carried: f32,
+    answered_at: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Clear,
+    /// It goes on while work is waiting, and at least `enough` is carried.
+    Held {
+        enough: f32,
+        until: Time,
+    },
+    Futile {
+        until: Time,
+    },
+}
+
+impl Overload {
+    pub fn is_held(&self, now: Time) -> bool {
+        matches!(self.state, State::Held { until, .. } if now < until)
+    }
+
+    pub fn note_answer(&mut self, now: Time, cost: u32, has_long_queue: bool, is_waiting: bool) {
+        let span = now - std::mem::replace(&mut self.answered_at, now);
+        self.carried = self.carried / (1.0 + span.div_duration_f32(RATE_OVER)) + cost as f32;
+        let held = |enough| State::Held { enough, until: now + HELD_FOR };
+        self.state = match self.state {
+            State::Clear if has_long_queue => held(self.carried / 3.0),
+            State::Held { enough, until } if is_waiting && now < until => {
+                match self.carried >= enough {
+                    true => held(enough),
+                    false => State::Futile { until: now + FUTILE_FOR },
+                }
+            }
+            State::Held { until, .. } | State::Futile { until } if now >= until => State::Clear,
+            same => same,
+        };
+    }
+}

@@ -27,8 +27,10 @@ pub use recovery::Remains;
 use recovery::bar_and_remove;
 pub use staged::{Staged, WholeWrite};
 
-/// Each growth holds up the lane, so a large region takes at most this much beyond its need.
-const STEP_CHUNKS: usize = 64;
+/// Each growth holds up the lane, so a region takes at most this much beyond its need.
+const STEP_CHUNKS: usize = 8;
+/// So does giving memory back. Beside commits a lane gives only so much at a time, unless the host is short.
+pub const CHUNKS_PER_RECLAIM: usize = 32;
 
 /// One volume's retained writes. The region is made by the first write that needs it.
 pub struct Retention {
@@ -216,12 +218,12 @@ impl Retention {
         let limits = &cx.config.limits;
         let most = match self.staged_slots == 0 && least <= limits.retained_bytes / CHUNK_BYTES {
             true => limits.retained_bytes / CHUNK_BYTES,
-            false => (least + STEP_CHUNKS).min(limits.region_bytes() / CHUNK_BYTES),
+            false => limits.region_bytes() / CHUNK_BYTES,
         };
         if self.starved || least > most {
             return false;
         }
-        let chunks = (2 * self.slots / CHUNK_SLOTS).clamp(least, most);
+        let chunks = (2 * self.slots / CHUNK_SLOTS).clamp(least, most.min(least + STEP_CHUNKS));
         let mut resize = |chunks| self.resize(cx, chunks * CHUNK_BYTES).map(|()| chunks);
         let chunks = match resize(chunks).or_else(|_| resize(least)) {
             Ok(chunks) => chunks,
@@ -275,18 +277,21 @@ impl Retention {
 
     /// Called now and then. An idle volume keeps one chunk, so that its next write finds it ready.
     /// A busy one gives back what it took for a burst of large writes.
-    pub fn reclaim(&mut self, cx: &Context, idle: bool) {
+    pub fn reclaim(&mut self, cx: &Context, idle: bool, most_chunks: &mut usize) {
         self.starved = false;
         let is_swollen = self.slots * BLOCK_BYTES > cx.config.limits.retained_bytes
             && self.slots > 4 * self.peak_slots;
         self.peak_slots = 0;
+        let spare = (self.slots / CHUNK_SLOTS).saturating_sub(1).min(*most_chunks);
+        let chunks = self.slots / CHUNK_SLOTS - spare;
         if (idle || is_swollen)
-            && self.slots > CHUNK_SLOTS
+            && spare > 0
             && self.is_empty()
-            && self.region.as_mut().is_some_and(|region| region.resize(CHUNK_BYTES).is_ok())
+            && self.region.as_mut().is_some_and(|it| it.resize(chunks * CHUNK_BYTES).is_ok())
         {
-            self.slots = CHUNK_SLOTS;
-            self.free = (0..CHUNK_SLOTS as u32).rev().map(Slot).collect();
+            *most_chunks -= spare;
+            self.slots = chunks * CHUNK_SLOTS;
+            self.free = (0..self.slots as u32).rev().map(Slot).collect();
         }
     }
 

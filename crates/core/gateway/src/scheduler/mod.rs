@@ -201,6 +201,11 @@ impl Scheduler {
         self.link(shard).rivals = rivals;
     }
 
+    /// Whether any of the lane's guests has lately made a request that it waits for.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.crowd.is_present(now)
+    }
+
     /// Whether the volume's bulk work is in anybody's way, in this lane or at that shard.
     pub fn is_crowded(&self, now: Time, volume: VolumeId, shard: Option<ShardId>) -> bool {
         self.crowd.surrounds(now, volume)

@@ -299,7 +299,7 @@ impl Scheduler {
             [ticket.direction as usize];
         path.note_answer(now, took, overload.is_held(now));
         if !ticket.class.is_prompt() {
-            overload.note_answer(now, ticket.cost, path.has_long_queue(now), is_waiting);
+            overload.note_answer(now, ticket.cost, path.long_queue_has_lasted(now), is_waiting);
         }
         // Very many links may share one wire, so the rest is guaranteed under one small request.
         let (queue, requests) = match place {

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 
+/// For how long a long queue stands before it is taken for an overload's, and for none of the gateways' making.
+const BEGINS_AFTER: Duration = Duration::from_millis(50);
+const DRAINS_WITHIN: Duration = Duration::from_secs(2);
 const RATE_OVER: Duration = Duration::from_millis(200);
 const HELD_FOR: Duration = Duration::from_millis(500);
 const FUTILE_FOR: Duration = Duration::from_secs(30);
@@ -38,14 +41,17 @@ impl Overload {
         matches!(self.state, State::Held { until, .. } if now < until)
     }
 
-    pub fn note_answer(&mut self, now: Time, cost: u32, has_long_queue: bool, is_waiting: bool) {
+    /// A long queue has `stood` so long on its path.
+    pub fn note_answer(&mut self, now: Time, cost: u32, stood: Duration, is_waiting: bool) {
         let span = now - std::mem::replace(&mut self.answered_at, now);
         self.carried = self.carried / (1.0 + span.div_duration_f32(RATE_OVER)) + cost as f32;
         let held = |enough| State::Held { enough, until: now + HELD_FOR };
         self.state = match self.state {
-            State::Clear if has_long_queue => held(self.carried / 3.0),
+            State::Clear if (BEGINS_AFTER..DRAINS_WITHIN).contains(&stood) => {
+                held(self.carried / 3.0)
+            }
             State::Held { enough, until } if is_waiting && now < until => {
-                match self.carried >= enough {
+                match self.carried >= enough && stood < DRAINS_WITHIN {
                     true => held(enough),
                     false => State::Futile { until: now + FUTILE_FOR },
                 }

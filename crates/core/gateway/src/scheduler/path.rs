@@ -15,7 +15,7 @@ const LONG_QUEUE: Duration = Duration::from_millis(18);
 /// What any path may have on average. It is far less than any peer's patience.
 const LONGEST_QUEUE: Duration = Duration::from_millis(25);
 /// No path in a data centre is longer. So a queue that never drains is not taken for distance.
-const LONGEST: Duration = Duration::from_millis(30);
+const LONGEST: Duration = Duration::from_millis(20);
 /// A queue stands when it has delayed so many answers in a row, for so long.
 const ANSWERS_IN_A_ROW: u32 = 8;
 const STANDS_AFTER: Duration = Duration::from_millis(100);
@@ -59,8 +59,8 @@ impl Path {
         }
     }
 
-    pub fn has_long_queue(&self, now: Time) -> bool {
-        self.long_queued.has_lasted(now) >= Some(STANDS_AFTER / 2)
+    pub fn long_queue_has_lasted(&self, now: Time) -> Duration {
+        self.long_queued.has_lasted(now).unwrap_or_default()
     }
 
     /// What an answer may take with no queue: as far above the usual time as the quickest is below it.

@@ -11,6 +11,7 @@ mod host_id;
 mod hypervisor;
 mod images;
 mod init;
+mod job;
 mod libvirt_hook;
 mod local;
 mod loss;
@@ -64,6 +65,8 @@ pub enum Command {
     Trash(trash::Args),
     /// Copy volumes to a folder or to S3, and bring them back into any cluster.
     Backup(backup::Args),
+    /// List, watch or cancel the work that goes on in the managers.
+    Job(job::Args),
     /// Say how the cluster is, and what to do about anything that is wrong.
     Status(status::Args),
     /// Watch commit waits, the busiest volumes, rebuilds and events as they happen.
@@ -143,6 +146,7 @@ impl Command {
             Self::Project(args) => project::run(args, cluster),
             Self::Trash(args) => trash::run(args, cluster),
             Self::Backup(args) => backup::run(args, cluster),
+            Self::Job(args) => job::run(args, cluster),
             Self::Status(args) => status::run(args, cluster),
             Self::Top(args) => top::run(args, cluster),
             Self::Dashboard => top::dashboard(cluster),

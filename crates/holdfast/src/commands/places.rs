@@ -6,8 +6,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use crate::units::parse_duration;
-use anyhow::{Result, ensure};
-use holdfast_manager::api::{Place, PlaceKind};
+use anyhow::{Context, Result, ensure};
+use holdfast_manager::api::{JobState, Place, PlaceKind};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 use humantime::format_duration;
@@ -45,7 +45,7 @@ pub struct Drain {
 pub struct Remove {
     #[command(flatten)]
     target: Target,
-    /// Stop waiting for the drain after this long. It goes on.
+    /// Stop waiting after this long. The drain and the removal go on.
     #[arg(long, value_parser = parse_duration)]
     timeout: Option<Duration>,
     /// Go on even if it may have the last good copy of some blocks, which are then lost for ever.
@@ -125,11 +125,22 @@ impl Drain {
 impl Remove {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         let client = Client::new(&ClusterFile::find(cluster)?);
-        let place = client.drain(&client.find_to_remove(self.target.place())?)?;
-        if await_drain(&client, &place, self.timeout)? && self.give_up_blocks {
-            eprintln!("Giving up the blocks that only {place} may have.");
+        let job = client.drain_and_remove(&self.target.place())?;
+        let place = job.place.context("the managers name no place")?;
+        eprintln!(
+            "This goes on if the command is interrupted, unless you run `holdfast job cancel {}`.",
+            job.id
+        );
+        match await_drain(&client, &place, self.timeout) {
+            // The managers end the drain as they remove it.
+            _ if client.show_job(&job.id)?.state == JobState::Done => {}
+            drained => {
+                if drained? && self.give_up_blocks {
+                    eprintln!("Giving up the blocks that only {place} may have.");
+                }
+                client.remove(&place, self.give_up_blocks)?;
+            }
         }
-        let place = client.remove(&place, self.give_up_blocks)?;
         eprintln!("Removed {place}. It can be switched off and taken away.");
         Ok(())
     }

@@ -196,6 +196,13 @@ fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
     let clone = api.ask("cloneSnapshot", then, json!({"name": "copy", "token": 3}))?;
     api.ask("flattenVolume", &["copy"], Value::Null)?;
     api.ask("cancelFlatten", &["copy"], Value::Null)?;
+    let rollback =
+        json!({"kind": "rollback", "snapshot": "then", "id": snapshot["id"], "token": 6});
+    let job = api.ask("beginJob", db, rollback)?;
+    let job = &[job["id"].as_str().context("no id")?];
+    api.await_state("showJob", job, "done")?;
+    api.ask("cancelJob", job, Value::Null)?;
+    api.ask("listJobs", &[], Value::Null)?;
     for (id, arguments) in
         [("listVolumes", &[][..]), ("listAllSnapshots", &[]), ("listSnapshots", db)]
     {
@@ -258,6 +265,7 @@ fn places(api: &mut Api) -> Result<()> {
     }
     api.cluster.run("drain --rack rack4 --wait")?;
     places.iter().try_for_each(|(kind, name)| {
-        api.ask(&format!("remove{kind}"), &[name], Value::Null).map(drop)
+        api.ask(&format!("remove{kind}"), &[name], Value::Null)?;
+        api.ask(&format!("drainAndRemove{kind}"), &[name], Value::Null).map(drop)
     })
 }

@@ -68,6 +68,29 @@ fn a_delete_spares_a_snapshot_that_is_taken_while_it_waits() -> Result<()> {
 }
 
 #[test]
+fn a_delete_goes_on_if_its_command_is_killed_but_not_if_that_gives_up() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.volume("disk", "--size 4M")?;
+    cluster.volume("spared", "--size 4M")?;
+    cluster.freeze(&["gateway1"])?;
+    let command = shell::Running::start(&mut cluster.command("volume delete disk"))?;
+    let failure = shell::attempt(&mut cluster.command("volume delete spared --timeout 1s"))?;
+    assert_eq!(failure.code, Some(1));
+    await_volume(&cluster, "state", "detaching")?;
+    drop(command);
+    let jobs = json(&cluster, "job list --project default")?;
+    assert!(jobs[0]["subject"] == "disk" && jobs[1].is_null(), "{jobs}");
+    let job = jobs[0]["id"].as_str().unwrap();
+    refused(&mut cluster.command(&format!("job watch {job} --timeout 0s")), "gateway1 to let go")?;
+    cluster.kill(&["manager1", "manager2", "manager3"])?;
+    cluster.start(&cluster.out_of_action())?;
+    cluster.run(&format!("job watch {job}"))?;
+    refused(&mut cluster.command(&format!("job cancel {job}")), "too late")?;
+    assert_eq!(json(&cluster, "volume list")?[0]["name"], "spared");
+    cluster.finish()
+}
+
+#[test]
 fn an_export_waits_to_hear_whether_the_volume_is_in_use() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     cluster.volume("disk", "--size 4M")?;

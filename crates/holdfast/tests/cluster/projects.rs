@@ -44,6 +44,8 @@ fn on_no_route_does_a_projects_credential_see_or_change_anything_outside_it() ->
     let values = json!({
         "{volume}": "secret-db", "{name}": "secret-day", "{project}": "secret",
         "{id}": volume["attachments"][0]["id"], "{trashed}": trashed["id"],
+        "{job}": format!("delete:{}", volume["id"].as_str().unwrap()),
+        "NewJob": {"kind": "delete", "id": volume["id"], "with_snapshots": true},
         "NewVolume": {"name": "new", "size_bytes": 4096, "project": "secret"},
         "NewClone": {"name": "new"}, "NewSnapshot": {"name": "new"}, "Rename": {"id": volume["id"], "to": "new"},
         "Resize": {"size_bytes": 1 << 30}, "NewLimits": {"iops": 1}, "VolumeSettings": {"project": "acme"},

@@ -6,6 +6,7 @@
 
 mod activity;
 mod attachments;
+mod jobs;
 mod limits;
 mod limps;
 mod losses;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::decide::names::import_name;
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
 pub use attachments::{Attach, AttachmentInfo, AttachmentState, GatewayInfo, VisitorInfo};
+pub use jobs::{JobInfo, JobListing, JobRequest, JobState, NewJob};
 pub use limits::NewLimits;
 pub use limps::{LimpAction, LimpKind, LimpStatus};
 pub use losses::{AcceptLoss, Affected, TrustSurvivors};
@@ -70,6 +72,7 @@ pub struct Caller {
 pub enum Request {
     Project(ProjectRequest),
     Trash(TrashRequest),
+    Job(JobRequest),
     Create(NewVolume),
     /// The next volumes in the order of their names, at most [`PAGE_ITEMS`].
     List(Listing),
@@ -359,6 +362,8 @@ pub enum Response {
     Project(ProjectInfo),
     Projects(Vec<ProjectInfo>),
     Trash(Vec<TrashInfo>),
+    Job(JobInfo),
+    Jobs(Vec<JobInfo>),
     Attachment(AttachmentInfo),
     Gateway(GatewayInfo),
     Gateways(Vec<GatewayInfo>),

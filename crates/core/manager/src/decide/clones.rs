@@ -83,6 +83,14 @@ pub fn flatten<'a>(
     layer: &mut Option<u64>,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
     let volume = lookup::volume(map, name)?;
+    Ok(layers::change(map, volume, flattening(map, volume, layer)?))
+}
+
+pub fn flattening(
+    map: &Mirror,
+    volume: &VolumeRecord,
+    layer: &mut Option<u64>,
+) -> Result<VolumeRecord, Error> {
     let mut next = volume.clone();
     next.history.flattening = !next.history.parents.is_empty();
     if next.history.leftovers == Leftovers::Kept {
@@ -92,7 +100,7 @@ pub fn flatten<'a>(
         checks::check_room_for_a_layer(volume)?;
         layers::absorb_writing_layer(map, &mut next);
     }
-    Ok(layers::change(map, volume, next))
+    Ok(next)
 }
 
 /// What has been copied shows just what the parents do, so it is dropped, unless they are in trouble.

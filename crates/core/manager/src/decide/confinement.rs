@@ -6,9 +6,11 @@
 use holdfast_block::VolumeId;
 use holdfast_map::AttachmentId;
 
+use super::jobs::{self, JobId};
 use super::{lookup, names, projects, trash};
 use crate::api::{
-    Error, ErrorKind, ProjectRequest, Request, Response, SnapshotInfo, TrashRequest, VolumeInfo,
+    Error, ErrorKind, JobRequest, NewJob, ProjectRequest, Request, Response, SnapshotInfo,
+    TrashRequest, VolumeInfo,
 };
 use crate::mirror::{Mirror, VolumeRecord};
 
@@ -20,6 +22,7 @@ enum Target<'a> {
     Volume(&'a str, Option<VolumeId>),
     Attachment(&'a str),
     Trash(&'a str),
+    Job(&'a str),
 }
 
 /// With the project that it lists or fills, if it has a field for one.
@@ -30,6 +33,13 @@ fn target(request: &mut Request) -> Result<(Target<'_>, Option<&mut Option<Strin
         Create(new) => (Target::Nothing, Some(&mut new.project)),
         List(listing) | ListAllSnapshots(listing) => (Target::Nothing, Some(&mut listing.project)),
         Trash(TrashRequest::List(listing)) => (Target::Nothing, Some(&mut listing.project)),
+        Job(JobRequest::List(listing)) => (Target::Nothing, Some(&mut listing.project)),
+        Job(JobRequest::Show { id } | JobRequest::Cancel { id }) => (Target::Job(id), None),
+        Job(JobRequest::Begin {
+            volume,
+            job: NewJob::Delete { id, .. } | NewJob::Rename { id, .. },
+        }) => (Target::Volume(volume, Some(*id)), None),
+        Job(JobRequest::Begin { volume, .. }) => (Target::Volume(volume, None), None),
         Project(ProjectRequest::List { only, .. }) => (Target::Nothing, Some(only)),
         Project(ProjectRequest::Show { name }) => (Target::Project(name), None),
         Set { name, settings } => (Target::Volume(name, None), Some(&mut settings.project)),
@@ -107,6 +117,13 @@ pub fn confine(map: &Mirror, project_id: &str, request: &mut Request) -> Result<
             }) =>
         {
             Err(trash::no_such(id))
+        }
+        Target::Job(id)
+            if JobId::parse(id)
+                .and_then(|it| it.volume())
+                .is_none_or(|it| is_foreign(map.volumes.get(&it))) =>
+        {
+            Err(jobs::no_such(id))
         }
         Target::Attachment(id) if id.parse().is_ok_and(|id| is_anothers(map, &own, id)) => {
             Err(ErrorKind::NotFound

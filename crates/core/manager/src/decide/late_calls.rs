@@ -10,8 +10,9 @@
 use holdfast_block::LayerId;
 use holdfast_map::GatewayId;
 
+use super::jobs::JobId;
 use super::{affected, lookup, notices};
-use crate::api::{Error, ErrorKind, ProjectRequest, Request, SnapshotName};
+use crate::api::{Error, ErrorKind, JobRequest, NewJob, ProjectRequest, Request, SnapshotName};
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Aspect, Edit, Key, Mirror, ProjectRecord, Topic};
@@ -114,7 +115,23 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         | Request::EndMaintenance { place } => {
             notices::find(view, place).map(|it| map.duties_around(&it)).unwrap_or_default()
         }
-        Request::Remove { place, .. } => {
+        Request::Job(JobRequest::Begin { volume, job: NewJob::Flatten { .. } }) => {
+            of_volume(map, volume, &[Flattening, Attachment])
+        }
+        Request::Job(JobRequest::Begin { volume, job }) => [
+            topics(view, &job.main_step(volume), edit),
+            of_volume(map, volume, &[Attachment, Release, Errand]),
+        ]
+        .concat(),
+        // The same work may have been asked for again.
+        Request::Job(JobRequest::Cancel { id }) => match JobId::parse(id) {
+            Some(JobId::Drain(it) | JobId::Remove(it)) => map.duties_around(&it),
+            Some(JobId::Volume(id, _)) => {
+                [Flattening, Errand].map(|it| Topic::Volume(id, it)).into()
+            }
+            Some(JobId::Scrub(_)) | None => Vec::new(),
+        },
+        Request::Remove { place, .. } | Request::Job(JobRequest::Remove { place }) => {
             let scope = super::slots::find_to_remove(view, place);
             scope.map(|it| map.duties_around(&it)).unwrap_or_default()
         }
@@ -122,12 +139,14 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::ConfirmMap => vec![Topic::Return],
         // Nothing undoes these, so they are never too late.
         Request::Scrub
+        | Request::Job(JobRequest::Advance { .. })
         | Request::FinishUpgrade(_)
         | Request::Revoke { .. }
         | Request::Release { .. }
         | Request::EndExport { .. } => Vec::new(),
         // These make no edit.
         Request::List { .. }
+        | Request::Job(JobRequest::List(_) | JobRequest::Show { .. })
         | Request::Show { .. }
         | Request::CheckDelete { .. }
         | Request::ShowAttachment { .. }

@@ -26,6 +26,7 @@ pub fn save(map: &Mirror, volume: VolumeRecord) -> Edit {
 
 /// Adds the layer tasks that the change from `old` calls for.
 pub fn with_tasks(old: Option<&VolumeRecord>, mut volume: VolumeRecord) -> VolumeRecord {
+    volume.strike_lapsed_errand();
     if !volume.is_attached() {
         volume.history.vacated_below = volume.spec.layer;
     }

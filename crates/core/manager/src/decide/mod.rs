@@ -13,6 +13,7 @@ pub mod copysets;
 pub mod elections;
 pub mod erasure;
 pub mod founding;
+pub mod jobs;
 pub mod joint;
 pub mod late_calls;
 pub mod layers;

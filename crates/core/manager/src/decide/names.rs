@@ -42,10 +42,19 @@ pub fn rename<'a>(
     (name, id): (&str, VolumeId),
     to: &str,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
-    checks::check_name(to, "volume")?;
     let volume = map.volumes.get(&id).filter(|it| [name, to].contains(&it.spec.name.as_str()));
     let volume = volume.filter(|it| it.trashed.is_none()).ok_or_else(|| no_such_pair(name, id))?;
-    if volume.spec.name == to {
+    change(map, volume, to)
+}
+
+pub fn change<'a>(
+    map: &Mirror,
+    volume: &'a VolumeRecord,
+    to: &str,
+) -> Result<Step<&'a VolumeRecord>, Error> {
+    checks::check_name(to, "volume")?;
+    let name = &volume.spec.name;
+    if name == to {
         return Ok(Step::Done(volume));
     } else if map.volume_named(to).is_some() {
         return Err(volumes::name_is_taken(to));

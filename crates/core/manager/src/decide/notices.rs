@@ -28,24 +28,44 @@ type Outcome = Result<Step<Place>, Error>;
 /// `seen` is the revision that the caller saw before its first try.
 pub fn drain(view: View, place: &Place, seen: Option<Revision>) -> Outcome {
     let scope = find(view, place)?;
+    let notices = draining(view, &scope, seen)?;
+    Ok(change(view.map, &scope, |it| *it = notices))
+}
+
+fn draining(view: View, scope: &Scope, seen: Option<Revision>) -> Result<Notices, Error> {
+    let (mut notices, drives) = (view.map.notices.clone(), view.map.drives_in(scope));
     let has_changed = |topic| seen.is_some_and(|seen| view.map.last_change(topic) > seen);
-    if !view.map.notices.draining.contains(&scope) {
-        let room = check_room_elsewhere(view, &scope);
-        if room.is_err() && holds_up_a_tail(view, &scope) {
+    if !notices.draining.contains(scope) {
+        let room = check_room_elsewhere(view, scope);
+        if room.is_err() && holds_up_a_tail(view, scope) {
             // Its copies have nowhere to go, so only the wait for them ends.
-            let drives = view.map.drives_in(&scope);
-            return Ok(change(view.map, &scope, |it| it.drained_while_away.extend(drives)));
+            notices.drained_while_away.extend(drives);
+            return Ok(notices);
         }
         room?;
-    } else if view.map.duties_around(&scope).iter().any(has_changed) {
+    } else if view.map.duties_around(scope).iter().any(has_changed) {
         // A repeat of the call that began the drain says nothing of what has gone dark since.
-        return Ok(Step::Done(scope.place()));
+        return Ok(notices);
     }
-    Ok(change(view.map, &scope, |notices| {
-        notices.draining.insert(scope.clone());
-        let drives = view.map.drives_in(&scope);
-        notices.drained_while_away.extend(drives.filter(|&drive| is_dead(view, drive)));
-    }))
+    notices.draining.insert(scope.clone());
+    notices.drained_while_away.extend(drives.filter(|&drive| is_dead(view, drive)));
+    Ok(notices)
+}
+
+/// Begins a drain, at whose end the managers remove the place.
+pub fn begin_removal(
+    view: View,
+    place: &Place,
+    seen: Option<Revision>,
+) -> Result<Step<Scope>, Error> {
+    let (map, scope) = (view.map, super::slots::find_to_remove(view, place)?);
+    let is_noted = map.notices.draining.contains(&scope);
+    if !is_noted && map.drives_in(&scope).all(|it| map.duty(it) == Duty::Removed) {
+        return Ok(Step::Done(scope));
+    }
+    let mut notices = draining(view, &scope, seen)?;
+    notices.removing.extend(notices.draining.get(&scope).cloned());
+    Ok(save(map, notices).map_or(Step::Done(scope), Step::Edit))
 }
 
 /// Or did, until a drain ended that.
@@ -174,7 +194,8 @@ fn change(map: &Mirror, scope: &Scope, change: impl FnOnce(&mut Notices)) -> Ste
     save(map, notices).map_or(Step::Done(scope.place()), Step::Edit)
 }
 
-fn save(map: &Mirror, notices: Notices) -> Option<Edit> {
+fn save(map: &Mirror, mut notices: Notices) -> Option<Edit> {
+    notices.removing.retain(|it| notices.draining.contains(it));
     (notices != map.notices).then(|| map.put(Record::Notices(notices)))
 }
 

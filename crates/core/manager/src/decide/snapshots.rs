@@ -13,7 +13,7 @@ use crate::api::{
     Error, ErrorKind, ExportInfo, Listing, SnapshotInfo, SnapshotName, SnapshotState,
 };
 use crate::fleet::View;
-use crate::mirror::{Mirror, Record, Snapshot, SnapshotKind, VolumeRecord};
+use crate::mirror::{Edit, Mirror, Record, Snapshot, SnapshotKind, VolumeRecord};
 
 /// A volume and all its pages are deleted in one transaction, which etcd limits to 128 keys.
 const MOST_SNAPSHOTS: usize = 1000;
@@ -128,11 +128,27 @@ pub fn rollback<'a>(
     token: u64,
     purges: bool,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
+    let volume = lookup::volume(view.map, &to.volume)?;
+    let next = rolled_back(view, volume, (to, id), token, purges)?;
+    next.map_or(Ok(Step::Done(volume)), |it| save_rollback(view.map, it).map(Step::Edit))
+}
+
+pub fn rollback_token(token: u64, snapshot: &str, id: Option<u64>, purges: bool) -> Token {
+    Token::new(token, &(snapshot, id, purges))
+}
+
+/// `None` if an earlier try has done it.
+pub fn rolled_back(
+    view: View,
+    volume: &VolumeRecord,
+    (to, id): (&SnapshotName, Option<u64>),
+    token: u64,
+    purges: bool,
+) -> Result<Option<VolumeRecord>, Error> {
     let (map, unix_time) = (view.map, view.fleet.unix_time);
-    let volume = lookup::volume(map, &to.volume)?;
-    let token = Token::new(token, &(&to.name, id, purges));
+    let token = rollback_token(token, &to.name, id, purges);
     if token.is_repeat_of(&volume.history.rollbacks)? {
-        return Ok(Step::Done(volume));
+        return Ok(None);
     }
     let (_, snapshot) = lookup::ready_snapshot(map, to)?;
     if id.is_some_and(|id| id != id_of((volume, snapshot))) {
@@ -166,7 +182,11 @@ pub fn rollback<'a>(
     volume.generation += 1;
     volume.history.rollbacks.insert(0, token.stamp);
     volume.history.rollbacks.truncate(ROLLBACKS_REMEMBERED);
-    Ok(Step::Edit(projects::save_within_quota(map, volume).map_err(or_purge)?))
+    Ok(Some(volume))
+}
+
+pub fn save_rollback(map: &Mirror, volume: VolumeRecord) -> Result<Edit, Error> {
+    projects::save_within_quota(map, volume).map_err(or_purge)
 }
 
 fn or_purge(why: Error) -> Error {

@@ -61,27 +61,40 @@ pub fn delete(
     if volume.trashed.is_some() {
         return Ok(purge(map, whole).filter(|_| purges).map_or(Step::Done(()), Step::Edit));
     }
+    let edit = put(view, volume, with_snapshots, purges)?;
+    *id = Some(volume.spec.id);
+    Ok(Step::Edit(edit))
+}
+
+/// The next step in deleting a volume that is not in the trash.
+pub fn put(
+    view: View,
+    volume: &VolumeRecord,
+    with_snapshots: bool,
+    purges: bool,
+) -> Result<Edit, Error> {
+    let (map, name) = (view.map, &volume.spec.name);
     check_may_go(volume, with_snapshots)?;
     checks::check_detached(map, volume)?;
-    *id = Some(volume.spec.id);
     let keep_seconds = if purges || names::is_of_an_import(name) {
         0
     } else {
         map.project_of(volume).trash_seconds
     };
     if keep_seconds == 0 && !has_clones(map, volume) {
-        return Ok(Step::Edit(erase(map, volume).and(keep_deposed(map, volume)?)));
+        return Ok(erase(map, volume).and(keep_deposed(map, volume)?));
     }
     let mut next = volume.clone();
     if volume.history.exports().next().is_some() {
         next.history.snapshots.iter_mut().for_each(|it| it.exports.clear());
         next.history.shape += 1;
-        return Ok(Step::Edit(layers::save(map, next)));
+        return Ok(layers::save(map, next));
     }
-    let name = std::mem::replace(&mut next.spec.name, format!("_trash.{whole}"));
+    let name = std::mem::replace(&mut next.spec.name, format!("_trash.{}", volume.spec.id));
     next.trashed = Some(Trashed { name, deleted_at: view.fleet.unix_time, keep_seconds });
     next.attachments.deposed.clear();
-    Ok(Step::Edit(at_once(map, next).and(keep_deposed(map, volume)?)))
+    next.strike_lapsed_errand();
+    Ok(at_once(map, next).and(keep_deposed(map, volume)?))
 }
 
 pub fn check_may_go(volume: &VolumeRecord, with_snapshots: bool) -> Result<(), Error> {

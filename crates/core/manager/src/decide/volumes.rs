@@ -142,6 +142,7 @@ impl<'a> Creation<'a> {
             doubts,
             tenancy,
             trashed: None,
+            errand: None,
         })
     }
 

@@ -53,6 +53,8 @@ pub enum Aspect {
     Tenancy,
     /// A flattening began or ended.
     Flattening,
+    /// Likewise.
+    Errand,
     SnapshotDeleted,
     SnapshotTaken(LayerId),
     ExportBegun(LayerId),
@@ -160,6 +162,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
         (Aspect::Limits, old.spec.limits != new.spec.limits),
         (Aspect::Tenancy, old.tenancy != new.tenancy || old.spec.serial != new.spec.serial),
         (Aspect::Flattening, old.history.flattening != new.history.flattening),
+        (Aspect::Errand, old.errand != new.errand),
         (Aspect::SnapshotDeleted, old.history.snapshots.iter().any(is_deleted)),
     ];
     for snapshot in &new.history.snapshots {
@@ -202,7 +205,8 @@ fn stands_as(old: &GroupRecord, new: &GroupRecord) -> bool {
 fn notices_changed(old: &Notices, new: &Notices) -> Vec<Topic> {
     let windows = old.maintenance.keys().chain(new.maintenance.keys());
     let windows = windows.filter(|it| old.maintenance.get(it) != new.maintenance.get(it));
-    let scopes = old.draining.symmetric_difference(&new.draining).chain(windows).cloned();
+    let scopes = old.draining.symmetric_difference(&new.draining).chain(windows);
+    let scopes = scopes.chain(old.removing.symmetric_difference(&new.removing)).cloned();
     let removals = old.removed.symmetric_difference(&new.removed).copied().map(Scope::Drive);
     let balancer = (old.balancer_paused != new.balancer_paused).then_some(Topic::Balancer);
     let returns = (!old.given_up.is_subset(&new.given_up)).then_some(Topic::Return);

@@ -341,6 +341,7 @@ impl Mirror {
         self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
         self.readers_by_snapshot.extend(volume.history.parent_ids().map(|parent| (parent, id)));
         self.trash.extend(volume.trash_ids());
+        self.errands.extend(volume.errand.as_ref().map(|_| id));
         self.accounts.enter(&volume);
         self.volumes.insert(id, volume);
     }
@@ -351,6 +352,7 @@ impl Mirror {
             self.layer_tasks_by_group.remove(&(group, id));
         }
         self.page_names.remove(&id);
+        self.errands.remove(&id);
         self.accounts.strike(&volume);
         volume.trash_ids().for_each(|it| _ = self.trash.remove(&it));
         for parent in volume.history.parent_ids() {

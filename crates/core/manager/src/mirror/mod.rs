@@ -7,6 +7,7 @@ mod changes;
 mod deletes;
 mod deposed;
 mod electorate;
+mod errands;
 mod follow;
 mod grants;
 mod history;
@@ -39,6 +40,7 @@ pub use changes::{Aspect, Topic};
 pub use deletes::Deleted;
 pub use deposed::Orphans;
 pub use electorate::{Electorate, Voter};
+pub use errands::{Errand, Work};
 pub use follow::{News, Refusal};
 pub use history::{History, Leftovers, PendingLayerTask, Snapshot, SnapshotId, SnapshotKind};
 pub use intents::{Intent, Locked, Parcel, SAVED_IN, check_format, quorum, read_entry};
@@ -68,6 +70,8 @@ pub struct Mirror {
     /// By their slots.
     pub projects: BTreeMap<u64, ProjectRecord>,
     pub trash: BTreeSet<TrashId>,
+    /// The volumes that have one.
+    pub errands: BTreeSet<VolumeId>,
     pub purges: BTreeMap<VolumeId, PurgeRecord>,
     /// By their shares, each with the oldest first.
     pub deleted: BTreeMap<u8, Vec<Deleted>>,

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, VolumeId};
+use holdfast_format::Since;
 use holdfast_map::GroupRecord;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub struct Notices {
     pub first_unused_config: u32,
     pub balancer_paused: bool,
     pub limps: BTreeMap<Limper, Limp>,
+    /// Those of `draining` that are to be removed once they are empty.
+    pub removing: Since<2, BTreeSet<Scope>>,
 }
 
 /// A server or rack includes drives that join it later.

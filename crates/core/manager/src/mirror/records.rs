@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{
-    Deleted, Electorate, History, Intent, Notices, Orphans, ProjectRecord, SnapshotId, Tenancy,
-    Trashed,
+    Deleted, Electorate, Errand, History, Intent, Notices, Orphans, ProjectRecord, SnapshotId,
+    Tenancy, Trashed,
 };
 
 const PREFIX: &str = "holdfast/";
@@ -165,6 +165,7 @@ pub struct VolumeRecord {
     pub doubts: Vec<Doubt>,
     pub tenancy: Tenancy,
     pub trashed: Option<Trashed>,
+    pub errand: Option<Box<Errand>>,
 }
 
 /// Drives that a rebuild went on without may have a later entry of the volume than it found.

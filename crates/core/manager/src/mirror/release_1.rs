@@ -104,8 +104,19 @@ impl Replaces for VolumeRecord {
             leaving: attachment.filter(|it| it.releasing).map(|_| Leaving::Detach),
             ..Attachments::default()
         };
-        let (tenancy, trashed) = Default::default();
-        Self { spec, token, generation, released, attachments, history, doubts, tenancy, trashed }
+        let (tenancy, trashed, errand) = Default::default();
+        Self {
+            spec,
+            token,
+            generation,
+            released,
+            attachments,
+            history,
+            doubts,
+            tenancy,
+            trashed,
+            errand,
+        }
     }
 
     /// What was dropped is taken to have been as the last attach left it.

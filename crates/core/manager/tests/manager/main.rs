@@ -17,6 +17,7 @@ mod founding;
 mod gateways;
 mod hostile;
 mod intents;
+mod jobs;
 mod late_calls;
 mod limps;
 mod loss;

@@ -164,7 +164,7 @@ impl Client {
         }
     }
 
-    fn await_guests(
+    pub(super) fn await_guests(
         &self,
         volume: VolumeInfo,
         here: &str,

@@ -7,6 +7,7 @@
 mod attachments;
 mod connector;
 mod credentials;
+mod jobs;
 mod map_rebuild;
 mod places;
 mod projects;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use holdfast_manager::api::{DrainStatus, Error, ErrorKind, Maintenance, Place, PlaceKind, Status};
+use holdfast_manager::api::{DrainStatus, Error, ErrorKind, JobInfo, Maintenance, Place, Status};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::IgnoredAny;
 
@@ -24,12 +24,9 @@ impl Client {
         self.change(&Call::delete(path(place, "drain")))
     }
 
-    /// What must be drained before a removal. A slot may have had several drives.
-    pub fn find_to_remove(&self, place: Place) -> Result<Place, Error> {
-        match place.kind {
-            PlaceKind::Drive => self.call(&Call::get(path(&place, "remove"))),
-            PlaceKind::Server | PlaceKind::Rack => Ok(place),
-        }
+    /// Returns once the drain has begun. The managers go on from there.
+    pub fn drain_and_remove(&self, place: &Place) -> Result<JobInfo, Error> {
+        self.change(&Call::post(path(place, "drain-and-remove"), &()))
     }
 
     pub fn remove(&self, place: &Place, give_up_blocks: bool) -> Result<Place, Error> {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use holdfast_manager::api::{
-    Attach, Error, ErrorKind, ExportInfo, Listing, NewClone, SnapshotInfo, SnapshotName,
+    Error, ErrorKind, ExportInfo, Listing, NewClone, NewJob, SnapshotInfo, SnapshotName,
     SnapshotState, VolumeInfo, VolumeState,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -108,18 +108,20 @@ impl Client {
     ) -> Result<VolumeInfo, Error> {
         let (looking, id) = (self.as_of_now()?, self.show_snapshot(to)?.id);
         let before = self.show(&to.volume)?;
-        let (gateway, same) =
-            (before.gateway.clone().filter(|_| !force && !before.protected), self.about(&before));
-        // The managers will refuse it, so its guest is left alone.
-        if !before.protected {
-            looking.take_from_guests(before, force, timeout)?;
+        let (token, same) = (entropy(), self.about(&before));
+        match before.gateway.clone() {
+            // The managers will refuse it, so its guest is left alone.
+            _ if before.protected => {}
+            Some(_) if force => drop(looking.detach(&to.volume, true, timeout)?),
+            Some(gateway) => {
+                let job = NewJob::Rollback { snapshot: to.name.clone(), id, token, purge };
+                looking.run_job(before, &job, timeout)?;
+                return Ok(same.await_guests(same.show(&to.volume)?, &gateway, timeout)?.volume);
+            }
+            None => {}
         }
-        let rollback = Rollback { id: Some(id), token: Some(entropy()), purge };
-        let rolled = self.change(&Call::post(path(to, "/rollback"), &rollback));
-        if gateway.is_none() {
-            return rolled;
-        }
-        rolled.and(same.attach(&to.volume, Attach { gateway, ..Attach::default() }, timeout))
+        let rollback = Rollback { id: Some(id), token: Some(token), purge };
+        self.change(&Call::post(path(to, "/rollback"), &rollback))
     }
 
     pub fn clone_snapshot(&self, of: &SnapshotName, new: NewClone) -> Result<VolumeInfo, Error> {
@@ -130,13 +132,10 @@ impl Client {
     /// Waits, however long the copying takes, as long as the volume's gateway keeps answering. A
     /// detached clone is attached here meanwhile.
     pub fn flatten(&self, name: &str, timeout: Duration) -> Result<VolumeInfo, Error> {
-        let mut volume: VolumeInfo =
-            self.change(&Call::post(volume_path(name, "/flatten"), &()))?;
-        let same = self.about(&volume);
-        let is_borrowed = volume.flattening && volume.gateway.is_none();
-        if is_borrowed {
-            volume = same.attach(name, Attach::default(), timeout)?;
-        }
+        let before = self.show(name)?;
+        let same = self.about(&before);
+        let job = same.begin_job(name, &NewJob::Flatten { gateway: self.gateway.clone() })?;
+        let mut volume = same.show(name)?;
         while volume.flattening {
             volume = same.watch(volume, timeout, |now| !now.flattening)?;
             if volume.flattening && volume.state != VolumeState::Serving {
@@ -146,8 +145,10 @@ impl Client {
                 )));
             }
         }
-        if is_borrowed && volume.clients == 0 {
-            volume = same.detach(name, false, timeout)?;
+        if before.gateway.is_none() {
+            self.watch_job(job, timeout, |_| {})?;
+            volume =
+                same.watch(same.show(name)?, timeout, |now| now.state != VolumeState::Detaching)?;
         }
         volume.parents.is_empty().then_some(volume).ok_or_else(|| {
             ErrorKind::Conflict.because(format!(

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::VolumeId;
 use holdfast_manager::api::{
-    AttachmentState, DriveCondition, Error, ErrorKind, Status, VolumeInfo, VolumeState,
+    AttachmentState, DriveCondition, Error, ErrorKind, NewJob, Status, VolumeInfo, VolumeState,
 };
 use holdfast_map::Refusal;
 
@@ -34,7 +34,15 @@ pub(super) fn not_let_go(gateway: &str, name: &str) -> Error {
     ))
 }
 
-fn in_use(volume: &VolumeInfo, verb: &str) -> Error {
+pub(super) fn not_let_go_yet(VolumeInfo { name, gateway, .. }: &VolumeInfo) -> Error {
+    ErrorKind::Unavailable.because(format!(
+        "gateway {} has not let go of {name} yet, and will when it can, unless a guest has it open; see `holdfast status`, \
+         or detach with --force, which loses writes that were not flushed",
+        gateway.as_deref().unwrap_or_default()
+    ))
+}
+
+pub(super) fn in_use(volume: &VolumeInfo, verb: &str) -> Error {
     let remote = volume.attachments.iter().find(|it| it.has_remote_clients);
     if let Some(id) = remote.and_then(|it| it.id.parse().ok()) {
         let (name, why) = (&volume.name, Refusal::RemoteClient(id));
@@ -88,21 +96,20 @@ impl Client {
         } else if !is_pending(&volume) {
             return Err(in_use(&volume, "is"));
         }
-        Err(ErrorKind::Unavailable.because(format!(
-            "gateway {} has not let go of {name} yet, and will when it can, unless a guest has it open; see `holdfast status`, \
-             or detach with --force, which loses writes that were not flushed",
-            volume.gateway.unwrap_or_default()
-        )))
+        Err(not_let_go_yet(&volume))
     }
 
     /// A volume that is attached but not in use is detached first.
     pub fn delete(&self, name: &str, how: Deletion, timeout: Duration) -> Result<VolumeId, Error> {
         let (looking, volume) = (self.as_of_now()?, self.show(name)?);
-        let id = volume.id;
-        if volume.gateway.is_some() {
-            self.check_delete(name, how.with_snapshots)?;
+        let (id, Deletion { with_snapshots, purge, force }) = (volume.id, how);
+        if volume.gateway.is_some() && !force {
+            let job = NewJob::Delete { id, with_snapshots, purge };
+            return looking.run_job(volume, &job, timeout).map(|()| id);
+        } else if volume.gateway.is_some() {
+            self.check_delete(name, with_snapshots)?;
+            looking.detach(name, true, timeout)?;
         }
-        looking.take_from_guests(volume, how.force, timeout)?;
         self.ask_delete(name, id, how).map(|()| id)
     }
 
@@ -114,17 +121,15 @@ impl Client {
         timeout: Duration,
     ) -> Result<VolumeInfo, Error> {
         let (looking, volume) = (self.as_of_now()?, self.show(name)?);
-        match self.rename(&volume, to) {
-            Err(error)
-                if error.kind == ErrorKind::Conflict
-                    && volume.gateway.is_some()
-                    && self.show(to).is_err() =>
-            {
-                looking.take_from_guests(volume.clone(), false, timeout)?;
-                self.rename(&volume, to)
-            }
-            outcome => outcome,
+        if volume.gateway.is_some() {
+            looking.run_job(
+                volume.clone(),
+                &NewJob::Rename { id: volume.id, to: to.into() },
+                timeout,
+            )?;
+            return self.about(&volume).show(to);
         }
+        self.rename(&volume, to)
     }
 
     /// The volume, once its gateways have said how many clients it has. Until then it shows none.
@@ -154,25 +159,17 @@ impl Client {
         }))
     }
 
-    /// Detaches the volume if it is attached. Without `force`, only if it has no client.
-    pub(super) fn take_from_guests(
-        &self,
-        mut volume: VolumeInfo,
-        force: bool,
-        timeout: Duration,
-    ) -> Result<(), Error> {
+    /// A guest that has just gone may still be counted.
+    pub(super) fn await_no_clients(&self, mut volume: VolumeInfo) -> Result<VolumeInfo, Error> {
         // The managers refuse to detach a named one, and say whose it is.
-        if volume.attachments.first().is_some_and(|it| it.holder.is_none()) && !force {
+        if volume.attachments.first().is_some_and(|it| it.holder.is_none()) {
             let idle = |now: &VolumeInfo| now.clients == 0 && now.state != VolumeState::Unconfirmed;
             volume = self.watch(volume, SETTLE, idle)?;
             if !idle(&volume) {
                 return Err(in_use(&volume, if volume.clients > 0 { "is" } else { "may be" }));
             }
         }
-        if volume.gateway.is_some() {
-            self.detach(&volume.name, force, timeout)?;
-        }
-        Ok(())
+        Ok(volume)
     }
 
     /// `observe` sees each status on the way.

@@ -87,9 +87,10 @@ impl Routes {
         lines.collect()
     }
 
-    pub fn into_router(self) -> Router<Sender> {
-        let check = from_fn_with_state(Arc::new(self.paths), parameters::refuse_unknown);
-        self.router.route_layer(check)
+    pub fn into_router(mut self) -> Router<Sender> {
+        let router = std::mem::take(&mut self.router);
+        router
+            .route_layer(from_fn_with_state(Arc::new(self.document()), parameters::refuse_unknown))
     }
 
     pub fn document(mut self) -> Value {

@@ -17,7 +17,7 @@ use super::responses::{LARGEST_BYTES, failure};
 use crate::api::SEEN_HEADER;
 
 pub(super) async fn refuse_unknown(
-    State(paths): State<Arc<Value>>,
+    State(document): State<Arc<Value>>,
     route: MatchedPath,
     Query(query): Query<Vec<(String, String)>>,
     request: Request,
@@ -25,14 +25,24 @@ pub(super) async fn refuse_unknown(
 ) -> Response {
     let (head, body) = request.into_parts();
     let method = if head.method == Method::HEAD { &Method::GET } else { &head.method };
-    let operation = &paths[route.as_str()][method.as_str().to_lowercase()];
+    let operation = &document["paths"][route.as_str()][method.as_str().to_lowercase()];
     let Ok(body) = to_bytes(body, LARGEST_BYTES).await else {
         return failure(ErrorKind::Invalid.because("the request's body is too long, or cut short"));
     };
     let complaint = unknown_in_query(operation, &query)
         .or_else(|| unknown_header(&head.headers))
         .or_else(|| unheeded_condition(method, &head.headers))
-        .or_else(|| unwanted_body(operation, &body));
+        .or_else(|| seen_in(&head.headers).err())
+        .or_else(|| unwanted_body(operation, &body))
+        .or_else(|| {
+            let schema = &operation["requestBody"]["content"]["application/json"]["schema"];
+            misplaced_array(
+                &document,
+                vec![schema],
+                &serde_json::from_slice(&body).ok()?,
+                "its body",
+            )
+        });
     // The router refuses a method that has no operation.
     match complaint.filter(|_| !operation.is_null()) {
         None => next.run(Request::from_parts(head, body.into())).await,
@@ -72,4 +82,50 @@ fn unwanted_body(operation: &Value, body: &[u8]) -> Option<String> {
         || body.trim_ascii().is_empty() || serde_json::from_slice(body).is_ok_and(has_no_field);
     (operation["requestBody"].is_null() && !is_nothing())
         .then(|| "takes no body; any parameters that it has go in the query".to_owned())
+}
+
+/// The revision that the caller saw.
+pub(super) fn seen_in(headers: &HeaderMap) -> Result<Option<u64>, String> {
+    let why = || format!("needs a revision, from /v1/revision, in the header {SEEN_HEADER}");
+    let seen = headers.get(SEEN_HEADER).map(|it| it.to_str().ok()?.parse().ok());
+    seen.map(|it| it.ok_or_else(why)).transpose()
+}
+
+/// serde would take it for an object's fields in order. `value` is to fit one of `schemas`.
+fn misplaced_array<'a>(
+    document: &'a Value,
+    mut schemas: Vec<&'a Value>,
+    value: &Value,
+    name: &str,
+) -> Option<String> {
+    let mut choices = Vec::new();
+    while let Some(schema) = schemas.pop() {
+        schemas.extend(schema["$ref"].as_str().and_then(|it| document.pointer(&it[1..])));
+        schemas.extend(["anyOf", "oneOf"].iter().filter_map(|it| schema[it].as_array()).flatten());
+        choices.extend(schema.is_object().then_some(schema));
+    }
+    match value {
+        Value::Array(_)
+            if !choices.is_empty() && choices.iter().all(|it| it["items"].is_null()) =>
+        {
+            Some(format!("takes no array as {name}"))
+        }
+        Value::Array(items) => items.iter().find_map(|item| {
+            misplaced_array(
+                document,
+                choices.iter().map(|it| &it["items"]).collect(),
+                item,
+                "an item",
+            )
+        }),
+        Value::Object(fields) => fields.iter().find_map(|(name, field)| {
+            misplaced_array(
+                document,
+                choices.iter().map(|it| &it["properties"][name]).collect(),
+                field,
+                name,
+            )
+        }),
+        _ => None,
+    }
 }

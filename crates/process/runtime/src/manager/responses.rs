@@ -13,7 +13,8 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 
 use super::inbox::{Input, Sender};
-use crate::api::{SEEN_HEADER, UNSAVED_HEADER};
+use super::parameters::seen_in;
+use crate::api::UNSAVED_HEADER;
 
 pub(super) const LARGEST_BYTES: usize = 16 << 10;
 
@@ -37,13 +38,9 @@ impl FromRequestParts<Sender> for Core {
             serials,
             project: is_confined.then(|| certificate.project.clone().unwrap_or_default()),
         };
-        match parts.headers.get(SEEN_HEADER).map(|it| it.to_str().ok()?.parse().ok()) {
-            Some(None) => {
-                let why = format!("the header {SEEN_HEADER} must be a revision, from /v1/revision");
-                Err(failure(ErrorKind::Invalid.because(why)))
-            }
-            seen => Ok(Self { sender: sender.clone(), seen: seen.flatten(), caller }),
-        }
+        let seen =
+            seen_in(&parts.headers).map_err(|why| failure(ErrorKind::Invalid.because(why)))?;
+        Ok(Self { sender: sender.clone(), seen, caller })
     }
 }
 

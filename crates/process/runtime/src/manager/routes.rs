@@ -2,6 +2,7 @@
 //!
 //! Invariant: a route only translates. What may be asked is in `access`, and what happens in the core.
 
+mod jobs;
 mod listings;
 mod projects;
 mod trash;
@@ -82,6 +83,7 @@ pub(super) fn all() -> Routes {
     snapshots(&mut api);
     projects::add(&mut api);
     trash::add(&mut api);
+    jobs::add(&mut api);
     upgrades::add(&mut api);
     for kind in [PlaceKind::Drive, PlaceKind::Server, PlaceKind::Rack] {
         places(&mut api, kind);

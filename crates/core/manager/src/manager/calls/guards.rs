@@ -2,12 +2,15 @@
 //!
 //! Invariant: these only read the map. Each is asked again whenever the call is planned anew.
 
+use std::borrow::Cow;
+
 use holdfast_block::Time;
 use holdfast_wire::catalog::Subject;
 
 use super::Call;
-use crate::api::{DEFAULT_PROJECT, Error, ErrorKind, Request, TrashRequest};
+use crate::api::{DEFAULT_PROJECT, Error, ErrorKind, JobRequest, Request, TrashRequest};
 use crate::decide::attachments::gateways;
+use crate::decide::jobs::{Aim, JobId};
 use crate::decide::{attachments, confinement, late_calls, trash};
 use crate::etcd::Revision;
 use crate::fleet::View;
@@ -17,12 +20,13 @@ impl Call {
     /// An operator's change comes after any that was ordered before it, even if the map seems to
     /// show already what it asks for. One that takes effect at once is answered when it is saved.
     pub fn lock_awaited(&self, map: &Mirror) -> Option<Locked> {
+        let request = &*self.judged_as(map);
         let unsaved = |key: Key| {
             let can_be_saved = |it: &_| map.intents.contains_key(it) && !map.groups.is_empty();
             key.subject().filter(can_be_saved).map(Locked)
         };
         let is_erasable = |it: &VolumeRecord| !trash::has_clones(map, it);
-        match &self.request {
+        match request {
             Request::FinishUpgrade(_) => unsaved(Key::ActiveRelease),
             Request::Revoke { serials } => {
                 unsaved(Key::Revoked).filter(|_| serials.iter().all(|it| map.revoked.contains(it)))
@@ -35,8 +39,8 @@ impl Call {
             &Request::Delete { id: Some(id), .. } | &Request::MoveToTrash { id: Some(id), .. }
                 if map.volumes[&id].trashed.is_some() =>
             {
-                let erases = matches!(self.request, Request::Delete { .. })
-                    && is_erasable(&map.volumes[&id]);
+                let erases =
+                    matches!(request, Request::Delete { .. }) && is_erasable(&map.volumes[&id]);
                 unsaved(Key::Volume(id)).filter(|_| !erases)
             }
             Request::Trash(request) => {
@@ -47,12 +51,8 @@ impl Call {
             }
             // These two overtake a change that is stuck, as does all that erases a volume.
             Request::Delete { name, .. } if map.volume_named(name).is_some_and(is_erasable) => None,
-            Request::Detach { force: true, .. }
-                if briefly_awaited(&self.request, map).is_none() =>
-            {
-                None
-            }
-            request => match briefly_awaited(&self.request, map) {
+            Request::Detach { force: true, .. } if briefly_awaited(request, map).is_none() => None,
+            request => match briefly_awaited(request, map) {
                 Some(key) => unsaved(key).filter(|_| !self.has_waited),
                 None => (project_changed(request).and_then(|it| map.lock_on_project(it)))
                     .or_else(|| map.lock_on_name(volume_changed(request, map)?)),
@@ -92,8 +92,32 @@ impl Call {
         if matches!(&self.request, Request::Project(it) if it.project_changed().is_some()) {
             return Some(map.version()?.revision);
         }
-        let volume = map.volume_named(volume_changed(&self.request, map)?)?;
+        let volume = map.volume_named(volume_changed(&self.judged_as(map), map)?)?;
         Some(map.modified(Key::Volume(volume.spec.id)).min(map.version()?.revision))
+    }
+
+    /// Whoever is told that a job's main step is done, or will not be, relies on that as its own caller would.
+    fn judged_as(&self, map: &Mirror) -> Cow<'_, Request> {
+        let id = match &self.request {
+            Request::Job(JobRequest::Begin { volume, job }) => {
+                return Cow::Owned(job.main_step(volume));
+            }
+            Request::Job(
+                JobRequest::Show { id } | JobRequest::Cancel { id } | JobRequest::Advance { id },
+            ) => JobId::parse(id),
+            _ => None,
+        };
+        match id {
+            Some(JobId::Volume(
+                id,
+                Aim::Delete | Aim::Rename(_) | Aim::Rollback(_) | Aim::Flatten,
+            )) => {
+                // This waits for any change to that volume, and for the delete of one that has gone.
+                let name = map.volumes.get(&id).map(|it| it.spec.name.clone()).unwrap_or_default();
+                Cow::Owned(Request::MoveToTrash { name, id: Some(id), with_snapshots: false })
+            }
+            _ => Cow::Borrowed(&self.request),
+        }
     }
 
     /// An operator needs these while groups are stalled, so they wait only once.
@@ -130,7 +154,8 @@ impl Call {
                 | Request::FinishUpgrade(_)
                 | Request::Drain { .. }
                 | Request::Remove { .. }
-        );
+                | Request::Job(JobRequest::Remove { .. })
+        ) || matches!(&self.request, Request::Job(JobRequest::Advance { id }) if is_of_a_place(id));
         judges.then_some(self.arrived)
     }
 }
@@ -142,6 +167,10 @@ fn volume_changed<'a>(request: &'a Request, map: &'a Mirror) -> Option<&'a str> 
         _ => return request.volume_changed(),
     };
     Some(&map.volumes.get(&id)?.spec.name)
+}
+
+fn is_of_a_place(job: &str) -> bool {
+    matches!(JobId::parse(job), Some(JobId::Drain(_) | JobId::Remove(_)))
 }
 
 /// The project that it changes, or gives a volume.
@@ -164,7 +193,9 @@ pub fn briefly_awaited(request: &Request, map: &Mirror) -> Option<Key> {
         }
         Request::Evacuate { gateway, .. } => gateways::unsaved_detach(map, gateway),
         Request::Scrub => Some(Key::ScrubRound),
-        Request::Drain { .. }
+        Request::Job(JobRequest::Cancel { id }) => is_of_a_place(id).then_some(Key::Notices),
+        Request::Job(JobRequest::Remove { .. })
+        | Request::Drain { .. }
         | Request::Undrain { .. }
         | Request::Remove { .. }
         | Request::StartMaintenance { .. }

@@ -15,6 +15,7 @@ mod peers;
 mod places;
 mod projects;
 mod schedules;
+mod slow_commits;
 mod snapshots;
 mod status;
 mod trash;
@@ -44,6 +45,7 @@ pub use projects::{
     ProjectSettings, Quota,
 };
 pub use schedules::{Schedule, Schedules};
+pub use slow_commits::SlowCommitInfo;
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
     DriveCondition, DriveStatus, Failover, GatewayStatus, GroupCounts, LostBlock, Problem,
@@ -121,6 +123,9 @@ pub enum Request {
         name: String,
         id: Option<VolumeId>,
         with_snapshots: bool,
+    },
+    ListSlowCommits {
+        name: String,
     },
     /// Changes nothing. Refused as that would be once the volume is detached, so that no guest is disturbed in vain.
     CheckDelete {
@@ -369,6 +374,7 @@ pub enum Response {
     Gateways(Vec<GatewayInfo>),
     Snapshot(SnapshotInfo),
     Snapshots(Vec<SnapshotInfo>),
+    SlowCommits(Vec<SlowCommitInfo>),
     Status(Box<Status>),
     Activity(Activity),
     MapRebuild(Box<MapRebuild>),

@@ -149,6 +149,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         | Request::Job(JobRequest::List(_) | JobRequest::Show { .. })
         | Request::Show { .. }
         | Request::CheckDelete { .. }
+        | Request::ListSlowCommits { .. }
         | Request::ShowAttachment { .. }
         | Request::ListGateways
         | Request::ShowUpgrade

@@ -51,6 +51,7 @@ fn kinds(world: &mut World) -> Vec<String> {
 }
 
 fn gateway_makes(world: &mut World, step: Move) {
+    tell(world, "a", LaneReport::default());
     let Some(grant) = grants(world, "a").pop() else { return };
     let blank = volume_report(&show(world), control::VolumeState::Serving);
     let volumes =
@@ -74,7 +75,7 @@ fn a_volumes_jobs_outlast_every_manager_and_happen_once() {
         assert_eq!((kinds(&mut world), job.state), (vec![job.kind.clone()], JobState::Running));
         assert_eq!(ask(&mut world, request.clone()), job);
         gateway_makes(&mut world, Move::Yield);
-        assert_eq!(state(&mut world, &job), JobState::Done, "{:?}", ask(&mut world, JobRequest::Show { id: job.id.clone() }));
+        assert_eq!(state(&mut world, &job), JobState::Done);
         assert_eq!(ask(&mut world, request).state, JobState::Done);
         let now = world.volume(0, Request::Show { name: name.into() });
         assert_eq!((now.gateway.as_deref(), now.generation), (gateway, before.generation + 2));

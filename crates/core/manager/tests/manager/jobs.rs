@@ -85,12 +85,12 @@ fn a_volumes_jobs_outlast_every_manager_and_happen_once() {
 #[test]
 fn a_job_spares_a_volume_that_is_not_as_its_caller_left_it() {
     let detach = |force| Request::Detach { name: "db".into(), force };
-    let events: [&dyn Fn(&mut World, &JobInfo); 5] = [
-        &|world, job| drop(ask(world, JobRequest::Cancel { id: job.id.clone() })),
-        &|world, _| gateway_makes(world, Move::Keep),
-        &|world, _| run(world, [detach(true)]),
-        &|world, _| run(world, [attach("a", true)]),
-        &|world, _| {
+    let events: [fn(&mut World, &JobInfo); 5] = [
+        |world, job| drop(ask(world, JobRequest::Cancel { id: job.id.clone() })),
+        |world, _| gateway_makes(world, Move::Keep),
+        |world, _| run(world, [detach(true)]),
+        |world, _| run(world, [attach("a", true)]),
+        |world, _| {
             lose_etcd_and_managers(world);
             rebuild(world, 0, APPLY);
             world.run_until_healthy(20);

@@ -84,7 +84,9 @@ fn a_volumes_jobs_outlast_every_manager_and_happen_once() {
 
 #[test]
 fn a_job_spares_a_volume_that_is_not_as_its_caller_left_it() {
-    let detach = |force| Request::Detach { name: "db".into(), force };
+    fn detach(force: bool) -> Request {
+        Request::Detach { name: "db".into(), force }
+    }
     let events: [fn(&mut World, &JobInfo); 5] = [
         |world, job| drop(ask(world, JobRequest::Cancel { id: job.id.clone() })),
         |world, _| gateway_makes(world, Move::Keep),

@@ -1,6 +1,8 @@
 //! Tables and JSON on stdout. Invariant: a reader that stops early, like `head`, causes no error.
 
-use std::io::{self, ErrorKind, Write};
+use std::fs::File;
+use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::os::fd::AsFd;
 
 use serde::Serialize;
 
@@ -42,6 +44,15 @@ pub fn print(text: &str) -> anyhow::Result<()> {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// For a disk's bytes, whose reader must not stop early.
+pub fn binary_stdout() -> anyhow::Result<File> {
+    anyhow::ensure!(
+        !io::stdout().is_terminal(),
+        "this would write a disk to the terminal; pipe it somewhere"
+    );
+    Ok(io::stdout().as_fd().try_clone_to_owned()?.into())
 }
 
 #[cfg(test)]

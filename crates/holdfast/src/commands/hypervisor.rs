@@ -14,18 +14,27 @@ use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Guest};
 
 use super::images;
+use super::via::Via;
 use crate::listing::{print_json, print_table};
 
 #[derive(Subcommand)]
 pub enum Action {
     /// Make a volume from an image file, an NBD export or a pipe. It gets its name once it is complete, and is left
     /// detached. Zeros take no space. Repeat an import from NBD or a pipe to resume it.
-    Import(super::import::Import),
+    Import {
+        #[command(flatten)]
+        import: super::import::Import,
+        #[command(flatten)]
+        via: Via,
+    },
     /// Copy a snapshot, or a volume that no guest is using, to a new sparse image file.
     Export {
         #[arg(value_name = "VOLUME[@NAME]")]
         name: String,
+        /// Or - for raw bytes on standard output.
         file: PathBuf,
+        #[command(flatten)]
+        via: Via,
         /// [default: by the file's extension, .raw or .qcow2]
         #[arg(long, value_enum)]
         format: Option<FormatName>,
@@ -127,10 +136,10 @@ impl Action {
             Ok(Disk { connection, target, read_only, serial, is_named })
         };
         match self {
-            Self::Import(import) => import.run(client, timeout, json),
-            Self::Export { name, file, format } => {
+            Self::Import { import, via } => import.run(&via.apply(client)?, timeout, json),
+            Self::Export { name, file, via, format } => {
                 let format = choose(format, &file)?;
-                images::export(client, &name, (&file, format), timeout)?;
+                images::export(&via.apply(client)?, &name, (&file, format), timeout)?;
                 eprintln!("Exported {name} to {}", file.display());
                 Ok(())
             }
@@ -159,10 +168,13 @@ pub fn parse_key_file(text: &str) -> Result<KeyFile, String> {
 }
 
 pub fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {
-    ensure!(
-        file != Path::new("-"),
-        "an image must be a file, and cannot go through a pipe. For a file named -, write ./-"
-    );
+    if file == Path::new("-") {
+        ensure!(
+            !matches!(named, Some(FormatName::Qcow2)),
+            "only raw bytes can go through a pipe; for qcow2, name a file"
+        );
+        return Ok(Format::Raw);
+    }
     match named {
         Some(FormatName::Raw) => Ok(Format::Raw),
         Some(FormatName::Qcow2) => Ok(Format::Qcow2),

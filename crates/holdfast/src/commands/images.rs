@@ -3,10 +3,12 @@
 //! Invariant: an import's volume gets its name only once it is complete and durable. An import deletes
 //! nothing but its own volume, or an idle one that an import to the same name has left unfinished.
 
+use std::io::{self, BufWriter, Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use holdfast_backup::Piece;
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Format, Image, KeyFile, LUKS_HEADER_BYTES};
 use holdfast_manager::api::{
@@ -15,6 +17,9 @@ use holdfast_manager::api::{
 use holdfast_map::AttachmentId;
 use holdfast_runtime::client::{Client, Deletion, Guest, Opening};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use super::backup::read_whole;
+use crate::listing::binary_stdout;
 
 pub fn import(
     client: &Client,
@@ -54,7 +59,12 @@ pub fn create_filled(
     timeout: Duration,
     copy: impl FnOnce(&Opening) -> Result<()>,
 ) -> Result<VolumeInfo> {
-    let name = &new.name.clone();
+    let volume = create_unfinished(client, new.clone(), timeout)?;
+    complete(client, (&volume, &new.name), timeout, copy, |_| false)
+}
+
+pub fn create_unfinished(client: &Client, new: NewVolume, timeout: Duration) -> Result<VolumeInfo> {
+    let name = &new.name;
     let unfinished = import_name(name)?;
     if if_found(client.show(name))?.is_some() {
         bail!("a volume named {name:?} already exists; choose another name");
@@ -65,10 +75,19 @@ pub fn create_filled(
              delete --force {unfinished}`"
         )
     })?;
-    let volume = client.create_volume(NewVolume { name: unfinished.clone(), ..new })?;
-    let own = client.about(&volume);
-    let error = match fill(&own, &unfinished, timeout, copy).map(|()| client.rename(&volume, name))
-    {
+    Ok(client.create_volume(NewVolume { name: unfinished, ..new })?)
+}
+
+/// Fills the volume and names it. If the copy fails, the volume is deleted unless that can be resumed.
+pub fn complete(
+    client: &Client,
+    (volume, name): (&VolumeInfo, &str),
+    timeout: Duration,
+    copy: impl FnOnce(&Opening) -> Result<()>,
+    can_resume: impl FnOnce(&anyhow::Error) -> bool,
+) -> Result<VolumeInfo> {
+    let (own, unfinished) = (client.about(volume), volume.name.clone());
+    let error = match fill(&own, &unfinished, timeout, copy).map(|()| client.rename(volume, name)) {
         Ok(Ok(named)) => return Ok(named),
         Ok(Err(error)) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Outdated) => {
             return Err(error).context(format!(
@@ -77,6 +96,11 @@ pub fn create_filled(
             ));
         }
         Ok(Err(error)) => error.into(),
+        Err(error) if can_resume(&error) => {
+            return Err(error).context(format!(
+                "{name} is unfinished. Repeat the command to resume it, or delete {unfinished}"
+            ));
+        }
         Err(error) => error,
     };
     let by_force = Deletion { force: true, with_snapshots: false, purge: true };
@@ -116,8 +140,10 @@ pub fn export(
     (file, format): (&Path, Format),
     timeout: Duration,
 ) -> Result<()> {
-    let copy =
-        |uri: String| holdfast_hypervisor::export(&uri.parse()?, file, format, progress_bar()?);
+    let copy = |uri: String| match file == Path::new("-") {
+        true => pour(&uri, format!("exporting {name}"), timeout),
+        false => holdfast_hypervisor::export(&uri.parse()?, file, format, progress_bar()?),
+    };
     if let Ok(snapshot) = name.parse::<SnapshotName>() {
         let before = client.show_snapshot(&snapshot)?.exports;
         let export = client.ask_export(&snapshot)?;
@@ -151,6 +177,21 @@ pub fn export(
         client.detach(name, false, timeout)?;
     }
     copied
+}
+
+/// Every byte of the disk, to standard output.
+fn pour(uri: &str, doing: String, timeout: Duration) -> Result<()> {
+    let (mut out, mut at) = (BufWriter::with_capacity(1 << 20, binary_stdout()?), 0);
+    let (size, mut pieces) = read_whole(uri, doing, timeout)?;
+    let poured = pieces.by_ref().chain([Ok(Piece::Zeros(size..size))]).try_for_each(|piece| {
+        let piece = piece?;
+        let zeros = io::repeat(0).take(piece.range().start - at);
+        at +=
+            io::copy(&mut zeros.chain(piece.data()), &mut out).context("cannot write the image")?;
+        anyhow::Ok(())
+    });
+    pieces.disconnect();
+    poured.and_then(|()| out.flush().context("cannot write the image"))
 }
 
 pub fn progress_bar() -> Result<impl FnMut(f64)> {

@@ -32,6 +32,7 @@ mod trash;
 mod tune_tcp;
 mod upgrade;
 mod verify;
+mod via;
 mod volume;
 mod waiting;
 

@@ -279,6 +279,84 @@ fn a_cut_on_the_way_to_a_folder_spoils_nothing_and_damage_is_named() -> Result<(
 }
 
 #[test]
+fn a_restore_that_is_cut_off_resumes() -> Result<()> {
+    let mut cluster = Cluster::up(Spec { drive_bytes: 1 << 30, ..one_drive_each() })?;
+    let (place, data) = (Place::folder()?, noise(1, 256 * MIB));
+    save(&mut connect(&cluster.volume("db", "--size 256M --label tier=gold")?)?, &data)?;
+    place.run(&cluster, "create db")?;
+    let restore = Running::start(&mut place.command(&cluster, "restore db back"))?;
+    eventually("a mark", || {
+        restore.signal(rustix::process::Signal::CONT)?;
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        restore.freeze()?;
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        Ok(cluster.run("volume show _importing.back")?.contains("holdfast/restored").then_some(()))
+    })?;
+    cluster.cut_everything(1)?;
+    drop(restore);
+    cluster.start(&cluster.out_of_action())?;
+    cluster.wait_healthy()?;
+    assert!(cluster.run("job list")?.contains("import:"));
+    let resumed = shell::attempt(&mut place.command(&cluster, "restore db back"))?;
+    assert!(resumed.code == Some(0) && resumed.stderr.contains("Resuming"), "{}", resumed.stderr);
+    assert_eq!(json(&cluster, "volume show back")?["labels"], serde_json::json!({"tier": "gold"}));
+    expect_at(&mut open(&cluster, "back")?, 0, &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn backups_and_images_pass_through_pipes_and_from_another_machine() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
+    let (mut disk, mut model) = (connect(&cluster.volume("db", "--size 12M")?)?, vec![0; 12 * MIB]);
+    change(&mut disk, &mut model, MIB + BLOCK, 6 * MIB, Some(1))?;
+    disk.disconnect();
+    let script = r#"cd "$2"; export HOLDFAST_CLUSTER=cluster.toml; via="--gateway gateway1 --via $3"
+        "$1" backup create db --to - $via | tee stream | "$1" backup restore db restored --from - $via &&
+        ! head -c -1 stream | "$1" backup restore db cut --from - $via &&
+        ! "$1" backup restore other misnamed --from - <stream &&
+        "$1" volume export db - $via | "$1" volume import - piped --size 12M $via &&
+        "$1" volume export restored db.qcow2 $via && "$1" volume import db.qcow2 converted $via"#;
+    shell::script(
+        script,
+        [env!("CARGO_BIN_EXE_holdfast"), &cluster.dir().to_string_lossy(), &address],
+    )?;
+    for name in ["restored", "piped", "converted"] {
+        expect_at(&mut open(&cluster, name)?, 0, &model)?;
+    }
+    let counts = ["volume list", "snapshot list"]
+        .map(|it| json(&cluster, it).unwrap().as_array().map(Vec::len));
+    assert_eq!(counts, [Some(4), Some(0)]);
+    refused(
+        &mut cluster.command(&format!("volume export db - --gateway other --via {address}")),
+        "gateway1",
+    )?;
+    cluster.finish()
+}
+
+#[test]
+fn a_scheduled_backup_that_rests_on_damage_is_followed_by_a_full_one() -> Result<()> {
+    let (cluster, place) = (Cluster::up(one_drive_each())?, Place::folder()?);
+    let mut disk = connect(&cluster.volume("db", "--size 4M")?)?;
+    let sound = place.run(&cluster, "create db")?;
+    save(&mut disk, &noise(1, 4 * MIB))?;
+    place.run(&cluster, "create db")?;
+    fs::remove_file(place.large_files()?.remove(0))?;
+    cluster.run("backup schedule db --every 30000d --keep 1")?;
+    refused(&mut place.command(&cluster, "run"), "cannot be restored")?;
+    assert!(place.run(&cluster, "run")?[0].is_null());
+    let all = place.run(&cluster, "list")?;
+    assert!(all[0] == sound && all[3]["full"] == true, "{all}");
+    place.run(
+        &cluster,
+        &format!("prune db --forget {},{}", text(&all[1], "name"), text(&all[2], "name")),
+    )?;
+    assert_eq!(place.run(&cluster, "verify")?.as_array().map(Vec::len), Some(2));
+    cluster.finish()
+}
+
+#[test]
 fn schedules_are_followed_and_survive_a_rebuild_of_the_map() -> Result<()> {
     let (mut cluster, place) = (Cluster::up(one_drive_each())?, Place::folder()?);
     for volume in ["db", "other", "unscheduled"] {

@@ -51,9 +51,15 @@ impl Pipeline {
         Ok(())
     }
 
-    pub fn flush(mut self) -> Result<()> {
+    /// Makes all that it has been given durable.
+    pub fn save(&mut self) -> Result<()> {
         while self.next_answer()?.is_some() {}
-        self.client.flush()?;
+        Ok(self.client.flush()?)
+    }
+
+    /// Likewise, and hangs up.
+    pub fn flush(mut self) -> Result<()> {
+        self.save()?;
         self.client.disconnect();
         Ok(())
     }
@@ -152,6 +158,12 @@ impl Reader {
             ready: VecDeque::new(),
             progress: Box::new(progress),
         }
+    }
+
+    /// Over TCP, a client that leaves without this still counts as using its volume.
+    pub fn disconnect(self) {
+        let maps = self.changes.into_iter().chain([self.allocation]).map(|it| it.client);
+        maps.chain([self.data.client]).for_each(Client::disconnect);
     }
 
     fn ask_ahead(&mut self) -> Result<()> {

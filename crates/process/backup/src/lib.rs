@@ -15,6 +15,7 @@ mod prune;
 mod read;
 mod repository;
 mod series;
+pub mod stream;
 mod upload;
 
 pub use catalog::{Backup, Origin};
@@ -22,6 +23,7 @@ pub use envelope::FORMAT;
 pub use key::Key;
 pub use part::Piece;
 pub use prune::{KeptAreDamaged, Retention};
-pub use repository::Repository;
+pub use read::Mark;
+pub use repository::{Repository, is_damage};
 pub use series::Series;
 pub use upload::Upload;

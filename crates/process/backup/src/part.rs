@@ -11,9 +11,9 @@ use hex::FromHex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::Series;
 use crate::catalog::Writer;
 use crate::envelope::{self, Digest, Fault};
+use crate::{Key, Series};
 
 /// A part ends once it has this much data, or this many pieces.
 pub(crate) const PART_BYTES: usize = 4 << 20;
@@ -34,6 +34,11 @@ impl Piece {
         }
     }
 
+    /// To a disk that is all zeros.
+    pub fn write_with(self, write: impl FnOnce(u64, Bytes) -> Result<()>) -> Result<()> {
+        if let Self::Data { offset, data } = self { write(offset, data) } else { Ok(()) }
+    }
+
     pub fn data(&self) -> &[u8] {
         if let Self::Data { data, .. } = self { data } else { &[] }
     }
@@ -45,6 +50,16 @@ pub(crate) struct Batch {
     data: Vec<u8>,
     /// Of its last piece.
     pub end: u64,
+}
+
+impl Batch {
+    /// Its index, its sealed data, and how long that was before.
+    pub fn seal(self, key: Option<&Key>, span: Range<u64>) -> (Index, Vec<u8>, usize) {
+        let body = envelope::seal(key, &self.data);
+        let index = Index { span, extents: self.extents, data_digest: envelope::digest_of(&body) };
+        assert!(index.ranges().is_some(), "it could not be read back");
+        (index, body, self.data.len())
+    }
 }
 
 pub(crate) fn batches(
@@ -115,6 +130,17 @@ impl Index {
         self.extents.iter().map(place).collect()
     }
 
+    /// `None` unless it is sound, for a disk of that size.
+    pub fn data_bytes(&self, size_bytes: u64) -> Option<u64> {
+        let ranges = self.ranges().filter(|all| all.iter().all(|it| it.0.end <= size_bytes))?;
+        Some(live_bytes(&ranges))
+    }
+
+    pub fn unseal(&self, key: Option<&Key>, body: Bytes, length: u64) -> Result<Bytes, Fault> {
+        let (_, data) = envelope::open(key, envelope::expect(body, self.data_digest)?)?;
+        if data.len() as u64 == length { Ok(data.into()) } else { Err(Fault::Damaged) }
+    }
+
     /// Gives what `covered` lacked of this part's ranges, and adds them to it.
     pub fn cover(&self, covered: &mut RangeSet<u64>) -> Vec<Live> {
         let mut live = Vec::new();
@@ -140,12 +166,10 @@ impl Part {
     }
 
     pub fn save(series: Series, writer: Writer, span: Range<u64>, batch: Batch) -> Result<Self> {
-        let (key, Batch { extents, data, .. }) = (series.repository.key(), batch);
-        let body = envelope::seal(key, &data);
-        let index = Index { span, extents, data_digest: envelope::digest_of(&body) };
-        assert!(index.ranges().is_some(), "it could not be read back");
+        let key = series.repository.key();
+        let (index, body, data_bytes) = batch.seal(key, span);
         let index = envelope::encode(key, &index);
-        let part = Self::of(writer, &index, &body, data.len())?;
+        let part = Self::of(writer, &index, &body, data_bytes)?;
         let contents = [index, body].into_iter().map(Bytes::from).collect();
         series.repository.put(&part.path(series), contents)?;
         Ok(part)
@@ -173,10 +197,7 @@ impl Part {
         series.repository.read(&self.path(series), Some(0..self.index_bytes.into()), |bytes| {
             let bytes = envelope::expect(bytes, self.index_digest)?;
             let index: Index = envelope::decode(series.repository.key(), bytes)?;
-            let is_sound = index.ranges().is_some_and(|ranges| {
-                ranges.iter().all(|it| it.0.end <= size_bytes)
-                    && live_bytes(&ranges) == u64::from(self.data_bytes)
-            });
+            let is_sound = index.data_bytes(size_bytes) == Some(self.data_bytes.into());
             if is_sound { Ok(index) } else { Err(Fault::Damaged) }
         })
     }
@@ -184,27 +205,25 @@ impl Part {
     pub fn data(&self, series: Series, index: &Index) -> Result<Bytes> {
         series.repository.read(&self.path(series), None, |mut bytes| {
             drop(bytes.split_to(bytes.len().min(self.index_bytes as usize)));
-            let bytes = envelope::expect(bytes, index.data_digest)?;
-            let (_, data) = envelope::open(series.repository.key(), bytes)?;
-            if data.len() == self.data_bytes as usize {
-                Ok(data.into())
-            } else {
-                Err(Fault::Damaged)
-            }
+            index.unseal(series.repository.key(), bytes, self.data_bytes.into())
         })
     }
 
     /// Fetches the data only if some of it is live.
     pub fn pieces(&self, series: Series, index: &Index, live: Vec<Live>) -> Result<Vec<Piece>> {
         let data = if live_bytes(&live) > 0 { self.data(series, index)? } else { Bytes::new() };
-        let piece = |(Range { start, end }, at): Live| match at {
-            Some(at) => {
-                Piece::Data { offset: start, data: data.slice(at..at + (end - start) as usize) }
-            }
-            None => Piece::Zeros(start..end),
-        };
-        Ok(live.into_iter().map(piece).collect())
+        Ok(pieces(&data, live))
     }
+}
+
+pub(crate) fn pieces(data: &Bytes, live: Vec<Live>) -> Vec<Piece> {
+    let piece = |(Range { start, end }, at): Live| match at {
+        Some(at) => {
+            Piece::Data { offset: start, data: data.slice(at..at + (end - start) as usize) }
+        }
+        None => Piece::Zeros(start..end),
+    };
+    live.into_iter().map(piece).collect()
 }
 
 /// The data in these parts, and what it takes in the store.

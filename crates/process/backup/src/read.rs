@@ -3,16 +3,39 @@
 //! Invariant: parts are taken newest first, so each byte of the disk is given once, with its last value.
 //! Nothing is written, so a key that can only read the store is enough.
 
+use std::fmt;
 use std::thread::{self, Scope};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rangemap::RangeSet;
+use twox_hash::XxHash3_128;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Writer};
 use crate::part::{Index, Live, Part};
 use crate::repository::BadFile;
 use crate::{Backup, Piece, Series, parallel};
+
+/// How far a restore has got.
+pub struct Mark {
+    backup: Writer,
+    /// Stands for the list of parts, which a prune may change.
+    order: u128,
+    pub parts_done: u64,
+    pub parts: u64,
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{:032x}/{}", self.backup, self.order, self.parts_done)
+    }
+}
+
+impl Backup {
+    pub fn has_made(&self, mark: &str) -> bool {
+        mark.starts_with(&format!("{}/", self.id))
+    }
+}
 
 impl<'a> Series<'a> {
     /// Gives `write` the offset and data of all but the disk's zeros. `progress` is told how many parts
@@ -23,23 +46,46 @@ impl<'a> Series<'a> {
         mut write: impl FnMut(u64, Bytes) -> Result<()>,
         progress: impl Fn(u64, u64),
     ) -> Result<()> {
+        self.resume(backup, None, |pieces, mark| {
+            progress(mark.parts_done, mark.parts);
+            pieces.into_iter().try_for_each(|it| it.write_with(&mut write))
+        })
+    }
+
+    /// Likewise, but `take` is given a part at a time, with a mark. Given the text of that as `from`, a later
+    /// call passes over the parts up to there.
+    pub fn resume(
+        self,
+        backup: &Backup,
+        from: Option<&str>,
+        mut take: impl FnMut(Vec<Piece>, Mark) -> Result<()>,
+    ) -> Result<()> {
         let restored = self.despite_pruning(|catalog| {
-            let parts =
-                self.parts_of_all(catalog.chain(backup.id).context("it has been pruned")?)?;
+            let chain = catalog.chain(backup.id).context("it has been pruned")?;
+            let parts = self.parts_of_all(chain)?;
+            let order =
+                XxHash3_128::oneshot(&Vec::from_iter(chain.iter().flat_map(|it| it.manifest.1)));
+            let mark = |parts_done| Mark {
+                backup: backup.id,
+                order,
+                parts_done,
+                parts: parts.len() as u64,
+            };
+            let passed = from
+                .and_then(|text| {
+                    text.rsplit('/').next()?.parse().ok().filter(|&it| mark(it).to_string() == text)
+                })
+                .unwrap_or(0);
             thread::scope(|scope| {
                 let parts_in_use = self.live_ranges(scope, &parts, backup.origin.size_bytes);
-                let fetch = move |it: Result<(Part, _, _)>| {
-                    it.and_then(|(part, index, live)| part.pieces(self, &index, live))
+                // An index that cannot be read leaves it unknown which older ranges are dead.
+                let parts_left =
+                    (0..).zip(parts_in_use).filter(|it| it.0 >= passed || it.1.is_err());
+                let fetch = move |(number, it): (u64, Result<(Part, _, _)>)| {
+                    (number, it.and_then(|(part, index, live)| part.pieces(self, &index, live)))
                 };
-                for (done, pieces) in (1..).zip(parallel::map(scope, parts_in_use, fetch)) {
-                    for piece in pieces? {
-                        if let Piece::Data { offset, data } = piece {
-                            write(offset, data)?;
-                        }
-                    }
-                    progress(done, parts.len() as u64);
-                }
-                Ok(())
+                parallel::map(scope, parts_left, fetch)
+                    .try_for_each(|(number, pieces)| take(pieces?, mark(number + 1)))
             })
         });
         restored.with_context(|| format!("cannot restore {}@{}", self.volume, backup.name()))

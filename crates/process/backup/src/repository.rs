@@ -193,6 +193,11 @@ impl BadFile {
     }
 }
 
+/// Whether a file is at fault, so that trying again would not help.
+pub fn is_damage(error: &anyhow::Error) -> bool {
+    error.is::<BadFile>()
+}
+
 fn s3(bucket: &str) -> Result<impl ObjectStore> {
     #[allow(
         deprecated,

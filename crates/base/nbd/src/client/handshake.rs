@@ -48,6 +48,12 @@ pub fn greet(socket: &mut (impl Read + Write)) -> Result<(), Error> {
     Ok(socket.write_all(&u32::from(handshake_flag::FIXED_NEWSTYLE).to_be_bytes())?)
 }
 
+/// For a proxy to give its own client. It offers only what [`greet`] has agreed to.
+pub fn plainest_greeting() -> Vec<u8> {
+    let magics = [GREETING_MAGIC, OPTION_MAGIC].map(u64::to_be_bytes).concat();
+    [&magics[..], &handshake_flag::FIXED_NEWSTYLE.to_be_bytes()].concat()
+}
+
 pub fn ask_for_tls(socket: &mut (impl Read + Write)) -> Result<(), Error> {
     ask(socket, option::STARTTLS, &[])?.map(drop).map_err(Error::Refused)
 }

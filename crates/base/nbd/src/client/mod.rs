@@ -24,7 +24,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustls::ClientConfig;
 use rustls::pki_types::CertificateDer;
 
-pub use self::handshake::ExportInfo;
+pub use self::handshake::{ExportInfo, ask_for_tls, greet, plainest_greeting};
 use self::replies::Replies;
 use self::socket::{Plain, Socket};
 pub use self::uri::{Address, Uri, UriError};

@@ -5,15 +5,16 @@
 
 use anyhow::{Context, Result, ensure};
 use holdfast_backup::disk::{Pipeline, Reader};
-use holdfast_backup::{Backup, Origin, Repository, Upload};
+use holdfast_backup::{Backup, Key, Origin, Repository, Upload, stream};
 use holdfast_manager::api::{SnapshotInfo, SnapshotName, SnapshotState, VolumeInfo};
 use holdfast_nbd::{BASE_ALLOCATION, DIRTY_BITMAP};
 use holdfast_runtime::client::Client;
 use holdfast_runtime::entropy;
 
-use super::gateway::Gateway;
+use super::gateway::{Gateway, connect, read_whole};
 use super::{Named, Settings, progress};
 use crate::commands::images::if_found;
+use crate::listing::binary_stdout;
 use crate::units::format_size;
 
 struct Source<'a> {
@@ -58,13 +59,7 @@ pub fn run(
         }
         source.check_successor(&newest.origin, chosen.as_ref())?;
     }
-    let snapshot = match chosen {
-        Some(chosen) => chosen,
-        None => {
-            let name = format!("{}{:08x}", source.prefix, entropy() as u32);
-            source.client.create_snapshot(&source.name(&name), gateway.timeout)?
-        }
-    };
+    let snapshot = chosen.map_or_else(|| source.take_snapshot(), Ok)?;
     let base = match newest.filter(|it| !full && it.origin.size_bytes <= snapshot.size_bytes) {
         Some(newest) if !source.has(&newest.origin)? => {
             eprintln!(
@@ -78,7 +73,56 @@ pub fn run(
     source.copy(series.begin(source.origin(snapshot)?, base.as_ref())?)
 }
 
+/// To standard output. Nothing can build on such a backup, so the snapshot that was taken for it goes.
+pub fn send(key: Option<&Key>, gateway: &Gateway, named: &Named) -> Result<()> {
+    let (out, volume) = (binary_stdout()?, gateway.client.show(&named.volume)?);
+    let (client, prefix) = (gateway.client.about(&volume), "backup-stream-".to_owned());
+    let source = Source { gateway, client, volume, prefix };
+    let snapshot = match &named.name {
+        Some(name) => source.client.show_snapshot(&source.name(name))?,
+        None => source.take_snapshot()?,
+    };
+    let (name, origin) = (source.name(&snapshot.name), source.origin(snapshot)?);
+    let sent = source.while_exported(&name, |uri| {
+        let (_, pieces) = read_whole(uri, format!("backing up {name}"), gateway.timeout)?;
+        ensure!(source.has(&origin)?, "{name} has been deleted");
+        stream::send(out, key, (&named.volume, origin), pieces)
+    });
+    if named.name.is_none()
+        && let Err(error) = if_found(source.client.delete_snapshot(&name))
+    {
+        eprintln!("warning: {error}; run `holdfast snapshot delete {name}`");
+    }
+    eprintln!("Backed up {}: {} in all", named.volume, format_size(sent?));
+    Ok(())
+}
+
 impl Source<'_> {
+    fn take_snapshot(&self) -> Result<SnapshotInfo> {
+        let name = self.name(&format!("{}{:08x}", self.prefix, entropy() as u32));
+        Ok(self.client.create_snapshot(&name, self.gateway.timeout)?)
+    }
+
+    /// `read` is given its URI.
+    fn while_exported<T>(
+        &self,
+        name: &SnapshotName,
+        read: impl FnOnce(&str) -> Result<T>,
+    ) -> Result<T> {
+        let client = &self.client;
+        let exports_before = client.show_snapshot(name)?.exports;
+        let export = client.ask_export(name)?;
+        let outcome =
+            client.await_export(name, &export, self.gateway.timeout).map(|uri| read(&uri));
+        if (name.name.starts_with(&self.prefix)
+            || exports_before.iter().all(|it| it.id != export.id))
+            && let Err(error) = if_found(client.end_idle_export(name, &export))
+        {
+            eprintln!("warning: {error}; end the export with `holdfast volume detach {name}`");
+        }
+        outcome?
+    }
+
     fn name(&self, snapshot: &str) -> SnapshotName {
         SnapshotName { volume: self.volume.name.clone(), name: snapshot.to_owned() }
     }
@@ -153,13 +197,10 @@ impl Source<'_> {
     }
 
     fn copy(&self, upload: Upload) -> Result<Backup> {
-        let (client, timeout) = (&self.client, self.gateway.timeout);
+        let timeout = self.gateway.timeout;
         let name = self.name(&upload.origin().snapshot);
-        let exports_before = client.show_snapshot(&name)?.exports;
-        let export = client.ask_export(&name)?;
-        let copied = upload.finish(|start| {
-            let uri = client.await_export(&name, &export, timeout)?;
-            let connect = |context: &str| self.gateway.connect(&export.gateway, &uri, context);
+        let reader = |uri: &str, start| {
+            let connect = |context: &str| connect(uri, context, timeout);
             let (data, allocation) = (connect(BASE_ALLOCATION)?, connect(BASE_ALLOCATION)?);
             let changes =
                 upload.base().map(|it| connect(&format!("{DIRTY_BITMAP}{}", it.snapshot)));
@@ -173,13 +214,8 @@ impl Source<'_> {
             ensure!(size == upload.origin().size_bytes, "the gateway shows it with another size");
             let data = Pipeline::new(data, timeout);
             Ok(Reader::new(data, allocation, changes, start, move |at| progress(at, size)))
-        });
-        if (name.name.starts_with(&self.prefix)
-            || exports_before.iter().all(|it| it.id != export.id))
-            && let Err(error) = if_found(client.end_idle_export(&name, &export))
-        {
-            eprintln!("warning: {error}; end the export with `holdfast volume detach {name}`");
-        }
+        };
+        let copied = self.while_exported(&name, |uri| upload.finish(|start| reader(uri, start)));
         let backup = copied.with_context(|| {
             format!("the backup of {name} has stopped (repeat the command to resume it, or delete that snapshot to start afresh)")
         })?;

@@ -1,27 +1,24 @@
 //! The gateway through which a backup's data passes, on this machine or another.
-//!
-//! Invariant: over the network, it is that gateway by its certificate, and no other hypervisor.
 
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use holdfast_nbd::client::{self as nbd, Options, Uri};
+use anyhow::{Context, Result};
+use holdfast_backup::disk::{Pipeline, Reader};
+use holdfast_nbd::BASE_ALLOCATION;
+use holdfast_nbd::client::{self as nbd, Options};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
-use holdfast_trust::{Certificate, Role};
 
+use super::progress;
+use crate::commands::via::Via;
 use crate::units::parse_duration;
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// The gateway that moves the data. [default: this machine's]
-    #[arg(long, value_name = "NAME")]
-    gateway: Option<String>,
-    /// Its --nbd-listen address, if it is on another machine. This takes an administrator's credential.
-    #[arg(long, value_name = "HOST:PORT", value_parser = |it: &str| format!("nbd://{it}").parse::<Uri>())]
-    via: Option<Uri>,
+    #[command(flatten)]
+    via: Via,
     /// How long to wait for each answer from the cluster.
     #[arg(long, default_value = "120s", value_parser = parse_duration)]
     timeout: Duration,
@@ -31,34 +28,35 @@ pub struct Gateway {
     pub cluster: ClusterFile,
     pub client: Client,
     pub timeout: Duration,
-    via: Option<Uri>,
 }
 
 impl Args {
     pub fn find(self, cluster: Option<&Path>) -> Result<Gateway> {
         let cluster = ClusterFile::find(cluster)?;
-        let client = Client::new(&cluster).at_gateway(self.gateway);
-        Ok(Gateway { cluster, client, timeout: self.timeout, via: self.via })
+        let client = self.via.apply(&Client::new(&cluster))?;
+        Ok(Gateway { cluster, client, timeout: self.timeout })
     }
 }
 
-impl Gateway {
-    /// `uri` is what the managers gave for the gateway of that name. Block status reports `context`.
-    pub fn connect(&self, name: &str, uri: &str, context: &str) -> Result<nbd::Client> {
-        let mut uri: Uri = uri.parse()?;
-        let options =
-            Options { timeout: self.timeout, context: context.into(), ..Options::default() };
-        let Some(via) = &self.via else {
-            return nbd::Client::connect_with(&uri, &options).with_context(|| {
-                format!("cannot open {uri} (if {name} is on another machine, give its address with --via)")
-            });
-        };
-        uri.address = via.address.clone();
-        let tls = Some(self.cluster.operators_keyring()?.trust().dialling(Role::Hypervisor));
-        let disk = nbd::Client::connect_with(&uri, &Options { tls, ..options })
-            .with_context(|| format!("cannot open {} on gateway {name} at {via}", uri.export))?;
-        let found = Certificate::first_of(&disk.server_certificates().to_vec())?.identity;
-        ensure!(found.name() == name, "{via} is {found}, and not gateway {name}");
-        Ok(disk)
-    }
+/// Block status reports `context`.
+pub fn connect(uri: &str, context: &str, timeout: Duration) -> Result<nbd::Client> {
+    let options = Options { timeout, context: context.into(), ..Options::default() };
+    nbd::Client::connect_with(&uri.parse()?, &options).with_context(|| {
+        format!(
+            "cannot open {uri} (if its gateway is on another machine, give --gateway and --via)"
+        )
+    })
+}
+
+/// The disk's size, and all its data in order.
+pub fn read_whole(uri: &str, doing: String, timeout: Duration) -> Result<(u64, Reader)> {
+    let [data, allocation] = [(); 2].map(|()| connect(uri, BASE_ALLOCATION, timeout));
+    let (data, progress) = (data?, progress(doing));
+    let size = data.info().size;
+    Ok((
+        size,
+        Reader::new(Pipeline::new(data, timeout), allocation?, None, 0, move |at| {
+            progress(at, size)
+        }),
+    ))
 }

@@ -23,6 +23,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+pub use self::gateway::read_whole;
 use crate::listing::{print_json, print_table};
 use crate::units::{format_size, parse_duration};
 
@@ -51,7 +52,7 @@ enum Action {
     Create {
         #[arg(value_name = "VOLUME[@SNAPSHOT]")]
         source: Named,
-        /// file:///DIR or s3://BUCKET/PREFIX
+        /// file:///DIR, s3://BUCKET/PREFIX, or - for a full backup on standard output
         #[arg(long, value_name = "URL", env = "HOLDFAST_BACKUP_URL")]
         to: String,
         /// Copy everything, so that this backup needs no earlier one.
@@ -80,6 +81,8 @@ enum Action {
         gateway: gateway::Args,
     },
     /// Make a new volume from a backup. It gets its name only once it is whole.
+    ///
+    /// Repeat it to resume one that was cut off. With `--from -` it reads what `create --to -` wrote.
     Restore {
         /// A backup's name or its snapshot's may follow the volume's. [default: the newest]
         #[arg(value_name = "VOLUME[@BACKUP]")]
@@ -192,8 +195,19 @@ impl Settings {
 }
 
 pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Result<()> {
-    let open = |url: &str| Repository::open(url, key_file.as_deref().map(Key::load).transpose()?);
+    let key = || key_file.as_deref().map(Key::load).transpose();
+    let open = |url: &str| {
+        ensure!(
+            url != "-",
+            "only `create` and `restore` take a pipe. For a folder named -, write ./-"
+        );
+        Repository::open(url, key()?)
+    };
     match action {
+        Action::Create { source, to, gateway, .. } if to == "-" => {
+            ensure!(!json, "the backup goes to standard output, so JSON cannot");
+            create::send(key()?.as_ref(), &gateway.find(cluster)?, &source)
+        }
         Action::Create { source, to, full, gateway } => {
             let backup = create::run(&open(&to)?, &gateway.find(cluster)?, &source, full)?;
             if json { print_json(&describe(&source.volume, &backup)) } else { Ok(()) }
@@ -206,8 +220,11 @@ pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Res
             due::run(&open(&to)?, &gateway.find(cluster)?, &listing, jobs, json)
         }
         Action::Restore { backup, new, place, project, gateway } => {
-            let (repository, gateway) = (open(&place.from)?, gateway.find(cluster)?);
-            let volume = restore::run(&repository, &gateway, &backup, new, project)?;
+            let target = restore::Target { gateway: &gateway.find(cluster)?, name: new, project };
+            let volume = match &place.from[..] {
+                "-" => target.restore_stream(key()?.as_ref(), &backup)?,
+                url => target.restore(&open(url)?, &backup)?,
+            };
             if json { print_json(&volume) } else { Ok(()) }
         }
         Action::List { volume, place } => list(&open(&place.from)?, volume, json),

@@ -1,60 +1,148 @@
-//! The steps of `holdfast backup restore`. Invariant: it is an import, so it replaces nothing.
+//! The steps of `holdfast backup restore`.
+//!
+//! Invariant: it is an import, so it replaces nothing. The unfinished volume's label marks only what has been flushed.
 
-use anyhow::Result;
-use holdfast_backup::Repository;
+use std::io::{IsTerminal, stdin};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
 use holdfast_backup::disk::Pipeline;
-use holdfast_manager::api::{NewVolume, VolumeInfo};
-use holdfast_map::RateLimits;
+use holdfast_backup::stream::Stream;
+use holdfast_backup::{Key, Origin, Repository, is_damage};
+use holdfast_manager::api::{NewVolume, VolumeInfo, VolumeSettings, import_name};
+use holdfast_map::{AttachmentId, RateLimits};
 use holdfast_nbd::BASE_ALLOCATION;
+use holdfast_runtime::client::Opening;
 
-use super::gateway::Gateway;
+use super::gateway::{Gateway, connect};
 use super::{Named, Settings, progress};
-use crate::commands::images;
+use crate::commands::images::{self, if_found};
 use crate::units::format_size;
 
-pub fn run(
-    repository: &Repository,
-    gateway: &Gateway,
-    named: &Named,
-    name: String,
-    to_project: Option<String>,
-) -> Result<VolumeInfo> {
-    let Gateway { client, timeout, .. } = gateway;
-    let series = repository.series(&named.volume)?;
-    let backup = match &named.name {
-        Some(name) => series.find(Some(name))?,
-        None => series.newest_for(&gateway.cluster.id.to_string())?,
-    };
-    let Settings { cache, limits, project, labels, serial } = Settings::of(&backup.origin)?;
-    let (size_bytes, project) = (backup.origin.size_bytes, to_project.or(Some(project)));
-    let from = format!("{}@{}", named.volume, backup.name());
+const MARK_LABEL: &str = "holdfast/restored";
+/// A mark costs a flush and a change to the map, so the time between two doubles up to the second.
+const MARK_PERIODS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
-    let new = NewVolume {
-        name,
-        size_bytes,
-        cache,
-        project,
-        labels,
-        serial: Some(serial),
-        ..NewVolume::default()
-    };
-    let volume = images::create_filled(client, new, *timeout, |opening| {
-        let attachment = &opening.attachment;
-        let disk = gateway.connect(&attachment.gateway, &attachment.uri, BASE_ALLOCATION)?;
-        let mut disk = Pipeline::new(disk, *timeout);
-        series.restore(
-            &backup,
-            |at, data| disk.write(at, data),
-            progress(format!("restoring {from}")),
-        )?;
-        disk.flush()?;
-        // Any sooner, they would slow the restore.
+pub struct Target<'a> {
+    pub gateway: &'a Gateway,
+    pub name: String,
+    pub project: Option<String>,
+}
+
+impl Target<'_> {
+    pub fn restore(&self, repository: &Repository, named: &Named) -> Result<VolumeInfo> {
+        let Gateway { client, timeout, cluster } = self.gateway;
+        let series = repository.series(&named.volume)?;
+        let backup = match &named.name {
+            Some(name) => series.find(Some(name))?,
+            None => series.newest_for(&cluster.id.to_string())?,
+        };
+        let (from, new) =
+            (format!("{}@{}", named.volume, backup.name()), self.blank(&backup.origin)?);
+        let unfinished = import_name(&self.name)?;
+        let resumable = || {
+            anyhow::Ok(if_found(client.show(&unfinished))?.filter(|it| {
+                (it.size_bytes, Some(&it.project)) == (new.size_bytes, new.project.as_ref())
+                    && it.labels.get(MARK_LABEL).is_some_and(|mark| backup.has_made(mark))
+            }))
+        };
+        let volume = match resumable()? {
+            Some(volume) if if_found(client.show(&self.name))?.is_none() => {
+                eprintln!("Resuming the restore of {from}");
+                volume
+            }
+            _ => images::create_unfinished(client, new.clone(), *timeout)?,
+        };
+        let copy = |opening: &Opening| {
+            let (mut disk, progress) = (self.open(opening)?, progress(format!("restoring {from}")));
+            let (mut marked_at, mut period) = (Instant::now(), MARK_PERIODS[0]);
+            series.resume(
+                &backup,
+                volume.labels.get(MARK_LABEL).map(String::as_str),
+                |pieces, mark| {
+                    pieces
+                        .into_iter()
+                        .try_for_each(|it| it.write_with(|at, data| disk.write(at, data)))?;
+                    progress(mark.parts_done, mark.parts);
+                    if marked_at.elapsed() >= period {
+                        disk.save()?;
+                        self.label(&volume, [(MARK_LABEL.into(), Some(mark.to_string()))])?;
+                        (marked_at, period) = (Instant::now(), (period * 2).min(MARK_PERIODS[1]));
+                    }
+                    Ok(())
+                },
+            )?;
+            disk.flush()?;
+            self.give_settings(&volume, &backup.origin)
+        };
+        let is_worth_keeping =
+            |why: &anyhow::Error| !is_damage(why) && !matches!(resumable(), Ok(None));
+        let volume =
+            images::complete(client, (&volume, &self.name), *timeout, copy, is_worth_keeping)?;
+        eprintln!("Restored {from} as {} ({})", volume.name, format_size(volume.size_bytes));
+        Ok(volume)
+    }
+
+    pub fn restore_stream(&self, key: Option<&Key>, named: &Named) -> Result<VolumeInfo> {
+        ensure!(!stdin().is_terminal(), "nothing is piped to this command");
+        let stream = Stream::open(stdin().lock(), key)?;
+        let origin = stream.origin().clone();
+        let from = format!("{}@{}", stream.volume(), origin.snapshot);
+        let is_meant = named.volume == stream.volume()
+            && named.name.as_ref().is_none_or(|it| *it == origin.snapshot);
+        ensure!(is_meant, "the stream is a backup of {from:?}; name that volume to restore it");
+        let Gateway { client, timeout, .. } = self.gateway;
+        let volume = images::create_filled(client, self.blank(&origin)?, *timeout, |opening| {
+            let (mut disk, progress) = (self.open(opening)?, progress(format!("restoring {from}")));
+            stream.restore(|at, data| {
+                progress(at, origin.size_bytes);
+                disk.write(at, data)
+            })?;
+            disk.flush()?;
+            self.give_settings(&opening.volume, &origin)
+        })?;
+        eprintln!("Restored {from} as {} ({})", volume.name, format_size(volume.size_bytes));
+        Ok(volume)
+    }
+
+    fn blank(&self, origin: &Origin) -> Result<NewVolume> {
+        let Settings { cache, project, serial, .. } = Settings::of(origin)?;
+        Ok(NewVolume {
+            name: self.name.clone(),
+            size_bytes: origin.size_bytes,
+            cache,
+            project: self.project.clone().or(Some(project)),
+            serial: Some(serial),
+            ..NewVolume::default()
+        })
+    }
+
+    fn open(&self, Opening { attachment: own, .. }: &Opening) -> Result<Pipeline> {
+        let (uri, timeout) = (
+            own.uri.replacen(&own.id, &[&own.id, AttachmentId::ALONE].concat(), 1),
+            self.gateway.timeout,
+        );
+        Ok(Pipeline::new(connect(&uri, BASE_ALLOCATION, timeout)?, timeout))
+    }
+
+    /// Any sooner, the limits would slow the restore, and the labels might leave no room for its mark.
+    fn give_settings(&self, volume: &VolumeInfo, origin: &Origin) -> Result<()> {
+        let Settings { limits, labels, .. } = Settings::of(origin)?;
         if limits != RateLimits::default() {
             let limits = serde_json::from_value(serde_json::to_value(limits)?)?;
-            client.about(&opening.volume).limit(&opening.volume.name, limits)?;
+            self.gateway.client.about(volume).limit(&volume.name, limits)?;
         }
-        Ok(())
-    })?;
-    eprintln!("Restored {from} as {} ({})", volume.name, format_size(size_bytes));
-    Ok(volume)
+        let labels = labels.into_iter().map(|(key, value)| (key, Some(value)));
+        self.label(volume, labels.chain([(MARK_LABEL.into(), None)]))
+    }
+
+    fn label(
+        &self,
+        volume: &VolumeInfo,
+        labels: impl IntoIterator<Item = (String, Option<String>)>,
+    ) -> Result<()> {
+        let settings =
+            VolumeSettings { labels: labels.into_iter().collect(), ..Default::default() };
+        Ok(self.gateway.client.about(volume).set(&volume.name, &settings).map(drop)?)
+    }
 }

@@ -200,7 +200,10 @@ impl Client {
             )),
             (_, None) if was_incoming => conflict(format!("{name}: {}", Refusal::CalledOff)),
             (_, None) => conflict(format!("{name} has left gateway {here} meanwhile; try again")),
-            (_, Some(attachment)) if is_ready(&volume) => Ok(Opening { volume, attachment }),
+            (_, Some(attachment)) if is_ready(&volume) => {
+                let uri = self.uri_from_here(attachment.uri);
+                Ok(Opening { volume, attachment: AttachmentInfo { uri, ..attachment } })
+            }
             _ if holds(&volume) => Err(ErrorKind::Unavailable.because(holder_is_silent(&volume))),
             _ => Err(ErrorKind::Unavailable.because(format!(
                 "gateway {here} does not answer, so it cannot offer {name}; start it"

@@ -13,6 +13,7 @@ mod places;
 mod projects;
 mod snapshots;
 mod trash;
+mod tunnel;
 mod upgrades;
 mod workflows;
 
@@ -69,6 +70,7 @@ pub struct Client {
     seen: Option<u64>,
     /// The name and id of the one volume that it may look at and change.
     subject: Option<(String, VolumeId)>,
+    tunnel: Option<Arc<tunnel::Tunnel>>,
 }
 
 #[derive(Clone)]
@@ -127,6 +129,7 @@ impl Client {
             chosen: Arc::default(),
             seen: None,
             subject: None,
+            tunnel: None,
         }
     }
 

@@ -183,7 +183,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<String, Error> {
         match self.watch_export(snapshot, export, timeout, |it| it.serving)? {
-            Some(export) if export.serving => Ok(export.uri),
+            Some(export) if export.serving => Ok(self.uri_from_here(export.uri)),
             Some(_) => Err(ErrorKind::Unavailable.because(format!(
                 "the gateway that is to serve {snapshot} does not answer; start it"
             ))),

@@ -1,5 +1,7 @@
 //! Backups of a disk in memory, to a real folder.
 
+mod restores;
+
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};

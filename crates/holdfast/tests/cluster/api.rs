@@ -4,8 +4,9 @@
 //! the document, and the repeat must succeed and give the same thing. With a parameter or a field too many,
 //! each is refused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_campaign::{Cluster, Spec, eventually, shell};
@@ -17,7 +18,11 @@ const DOCUMENT: &str = include_str!("../../../../docs/openapi.json");
 /// What a second application of a change would have raised.
 const IDENTIFYING: [&str; 4] = ["id", "generation", "snapshots", "size_bytes"];
 
+/// The longest that each has taken.
+pub type Times = BTreeMap<String, Duration>;
+
 struct Api {
+    times: Times,
     cluster: Cluster,
     document: Value,
     untried: BTreeSet<String>,
@@ -113,7 +118,8 @@ impl Api {
             refuses(&self.cluster, &line, spoilt, 400, words)?;
         }
         let ask = |manager| exchange(&self.cluster, manager, &line, &body);
-        let (first, repeat) = (ask("manager1")?, ask("manager2")?);
+        let began = Instant::now();
+        let (first, took, repeat) = (ask("manager1")?, began.elapsed(), ask("manager2")?);
         let failure = &self.document["components"]["responses"]["Failure"];
         for (found, answer) in [&first, &repeat] {
             ensure!(*found == code, "{id} gave {found}: {answer}");
@@ -122,6 +128,8 @@ impl Api {
         let differs = |field: &&str| first.1.get(field) != repeat.1.get(field);
         ensure!(!IDENTIFYING.iter().any(differs), "{id} gave {first:?}, and then {repeat:?}");
         self.untried.remove(id);
+        let longest = self.times.entry(id.to_owned()).or_default();
+        *longest = took.max(*longest);
         Ok(first.1)
     }
 
@@ -145,10 +153,16 @@ fn the_committed_document_is_the_programs() -> Result<()> {
 
 #[test]
 fn every_operation_fits_the_document_and_is_safe_to_repeat() -> Result<()> {
-    let options = vec!["--gateways=2".to_owned()];
-    let cluster = Cluster::up(Spec { racks: 4, drives_per_server: 1, options, ..spec() })?;
-    let mut api =
-        Api { cluster, document: serde_json::from_str(DOCUMENT)?, untried: BTreeSet::new() };
+    try_every_operation(Cluster::up(spec_for_every_operation())?).map(drop)
+}
+
+pub fn spec_for_every_operation() -> Spec {
+    Spec { racks: 4, drives_per_server: 1, options: vec!["--gateways=2".to_owned()], ..spec() }
+}
+
+pub fn try_every_operation(cluster: Cluster) -> Result<Times> {
+    let (document, (untried, times)) = (serde_json::from_str(DOCUMENT)?, Default::default());
+    let mut api = Api { cluster, document, untried, times };
     api.untried = api
         .operations()
         .filter_map(|(.., it)| it["operationId"].as_str())
@@ -175,7 +189,7 @@ fn every_operation_fits_the_document_and_is_safe_to_repeat() -> Result<()> {
         api.ask(id, &[], Value::Null)?;
     }
     assert_eq!(api.untried, BTreeSet::new());
-    api.cluster.finish()
+    api.cluster.finish().and(Ok(api.times))
 }
 
 fn volumes_and_snapshots(api: &mut Api) -> Result<()> {

@@ -117,6 +117,12 @@ fn it_finds_a_tenants_volume_and_shows_its_labels_as_text() -> Result<()> {
     click(&mut browser, "#page tbody a")?;
     browser.await_text("#page", "shop-db")?;
     browser.await_count("#page tbody tr", 1)?;
+    cluster.run("volume delete filler07")?;
+    cluster.run("volume create _importing.new --size 1M")?;
+    for (place, text) in [(4, "Snapshots"), (5, "the command that fills it"), (6, "filler07")] {
+        click(&mut browser, &format!("nav a:nth-child({place})"))?;
+        browser.await_text("#page", text)?;
+    }
     browser.evaluate("location.hash = 'page=volume&name=gone'")?;
     browser.await_text("#page", "gone")?;
     click(&mut browser, "nav a")?;

@@ -3,3 +3,4 @@
 mod browser;
 mod dashboard;
 mod prometheus;
+mod sizes;

@@ -1,7 +1,7 @@
-// The pages beside the cluster's: a list of volumes, one volume, and the hypervisors.
+// The pages beside the cluster's: volumes, one volume, hypervisors, projects, jobs and the trash.
 // Invariant: the address's fragment alone says what is shown, and no page asks for more than a few rows of volumes.
 
-import { count, element, size, span, wait } from "./text.js";
+import { count, element, prose, size, span, wait } from "./text.js";
 
 const ROWS = 50;
 const FILTERS = ["search", "project", "gateway", "label", "after"];
@@ -32,10 +32,12 @@ async function volumes(get, asked) {
 
 async function volume(get, asked) {
   const path = `v1/volumes/${encodeURIComponent(asked.get("name"))}`;
-  const [it, snapshots, activity] = await Promise.all([get(path), get(`${path}/snapshots`), get("v1/activity")]);
+  const [it, snapshots, slow, activity] = await Promise.all([path, `${path}/snapshots`, `${path}/slow`, "v1/activity"].map(get));
   const busy = activity.busiest.find(({ name }) => name === it.name);
-  const waits = busy ? facts([["p99", wait(busy.commit_p99_us)], ["Stalled for", wait(busy.stalled_ms && busy.stalled_ms * 1000)]])
-    : element("p", "empty", `It is not among the busiest or the stalled volumes. Its gateway's metrics have its waits.`);
+  const waits = busy ? facts([["p99 of all", wait(busy.commit_p99_us)], ["Stalled for", wait(busy.stalled_ms && busy.stalled_ms * 1000)]]) : "";
+  const slowest = table(["Ago", "Drive", "Wait", "Limit", "Share", "Failover", "Network", "On the drive"], slow.map((one) => [
+    span(one.seconds_ago), one.drive ?? "–", ...[one.wait_us, one.limit_us, one.share_us, one.failover_us, one.network_us, one.drive_us].map(wait),
+  ]));
   return [
     card(it.name, facts([
       ["State", it.failure ? `${it.state}: ${it.failure}` : it.state],
@@ -47,7 +49,7 @@ async function volume(get, asked) {
       ["Most bytes a second", it.limits.bytes_per_second ? size(it.limits.bytes_per_second) : "no limit"],
       ...Object.entries(it.labels).map((pair) => ["Label", chooser("label", pair.join("="))]),
     ])),
-    card("Commit waits", waits),
+    card("Slowest commits of the last ten minutes", slowest, waits),
     card("Attachments", table(["Hypervisor", "Guest", "State"],
       [...it.attachments, ...it.deposed].map((one) => [chooser("gateway", one.gateway), one.holder ?? "–", one.state]))),
     card("Schedules", facts([
@@ -55,8 +57,8 @@ async function volume(get, asked) {
       ["Backups", schedule(it.schedules.backups)],
       ["Last scheduled backup", date(it.schedules.backed_up_at)],
     ])),
-    card("Snapshots", table(["Snapshot", "Taken", "State", "Clones"],
-      snapshots.reverse().map((one) => [one.name, date(one.unix_time), one.state, count(one.clone_count)]))),
+    card("Snapshots", table(["Snapshot", "Taken", "State", "Used", "Clones"],
+      snapshots.reverse().map((one) => [one.name, date(one.unix_time), one.state, used(one), count(one.clone_count)]))),
   ];
 }
 
@@ -65,5 +67,20 @@ async function hypervisors(get) {
   return [card("Hypervisors", table(["Hypervisor", "State", "Volumes", "Incoming", "Exports"], rows))];
 }
 
+// A page of one of the API's listings, which goes on after an item's `key`.
+const listing = (page, title, key, headings, cells) => async (get, asked) => {
+  const found = await get(`v1/${page}?${new URLSearchParams([...asked].filter(([name]) => name === "after"))}`);
+  const more = found.length > ROWS ? link("Next page", { page, after: found[ROWS - 1][key] }) : "";
+  return [card(title, table(headings, found.slice(0, ROWS).map(cells)), element("p", "more", more))];
+};
+
+const share = (it, field, show) => show(it.charged[field]) + (it.quota[field] == null ? "" : ` of ${show(it.quota[field])}`);
+const projects = listing("projects", "Projects", "name", ["Project", "Size", "Used", "Volumes", "Snapshots"],
+  (it) => [chooser("project", it.name), share(it, "size_bytes", size), used(it), share(it, "volumes", count), share(it, "snapshots", count)]);
+const jobs = listing("jobs", "Jobs", "id", ["Subject", "Waiting for", "Project", "Job"],
+  (it) => [it.subject, element("span", "", ...prose(it.waiting_for)), chooser("project", it.project), it.id]);
+const trash = listing("trash", "Trash", "id", ["Name", "Project", "Size", "Deleted", "Kept until"],
+  (it) => [it.name, chooser("project", it.project), size(it.size_bytes), date(it.deleted_at), date(it.kept_until)]);
+
 // Each is given a way to ask the API and the fragment's fields, and gives its sections.
-export const pages = new Map(Object.entries({ volumes, volume, hypervisors }));
+export const pages = new Map(Object.entries({ volumes, volume, hypervisors, projects, jobs, trash }));

@@ -3,12 +3,12 @@
 //! Invariant: an import's volume gets its name only once it is complete and durable. An import deletes
 //! nothing but its own volume, or an idle one that an import to the same name has left unfinished.
 
-use std::io::{self, BufWriter, Read, Write};
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use holdfast_backup::Piece;
+use holdfast_backup::disk::Pipeline;
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Format, Image, KeyFile, LUKS_HEADER_BYTES};
 use holdfast_manager::api::{
@@ -18,7 +18,7 @@ use holdfast_map::AttachmentId;
 use holdfast_runtime::client::{Client, Deletion, Guest, Opening};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::backup::read_whole;
+use super::holds::{give_back, hold};
 use crate::listing::binary_stdout;
 
 pub fn import(
@@ -117,6 +117,12 @@ pub fn fill(
     timeout: Duration,
     copy: impl FnOnce(&Opening) -> Result<()>,
 ) -> Result<()> {
+    // Over TCP nothing else keeps a rival out, or shows that a try which was killed has gone.
+    if client.is_far_from_its_gateway() {
+        let volume = client.show(name)?;
+        let opening = Opening { attachment: hold(client, &volume, timeout)?, volume };
+        return copy(&opening).and_then(|()| give_back(client, &opening.attachment, timeout));
+    }
     let opening = client.open(name, &Guest::default(), timeout)?;
     copy(&opening)?;
     ensure!(
@@ -141,7 +147,7 @@ pub fn export(
     timeout: Duration,
 ) -> Result<()> {
     let copy = |uri: String| match file == Path::new("-") {
-        true => pour(&uri, format!("exporting {name}"), timeout),
+        true => pour(&uri, timeout),
         false => holdfast_hypervisor::export(&uri.parse()?, file, format, progress_bar()?),
     };
     if let Ok(snapshot) = name.parse::<SnapshotName>() {
@@ -165,6 +171,10 @@ pub fn export(
         }
         return copied;
     }
+    ensure!(
+        !client.is_far_from_its_gateway(),
+        "from another machine, only a snapshot can be exported; take one of {name}"
+    );
     let volume = client.count_clients(name, timeout)?;
     ensure!(
         volume.clients == 0,
@@ -180,18 +190,13 @@ pub fn export(
 }
 
 /// Every byte of the disk, to standard output.
-fn pour(uri: &str, doing: String, timeout: Duration) -> Result<()> {
-    let (mut out, mut at) = (BufWriter::with_capacity(1 << 20, binary_stdout()?), 0);
-    let (size, mut pieces) = read_whole(uri, doing, timeout)?;
-    let poured = pieces.by_ref().chain([Ok(Piece::Zeros(size..size))]).try_for_each(|piece| {
-        let piece = piece?;
-        let zeros = io::repeat(0).take(piece.range().start - at);
-        at +=
-            io::copy(&mut zeros.chain(piece.data()), &mut out).context("cannot write the image")?;
-        anyhow::Ok(())
-    });
-    pieces.disconnect();
-    poured.and_then(|()| out.flush().context("cannot write the image"))
+fn pour(uri: &str, timeout: Duration) -> Result<()> {
+    let (mut out, disk) = (binary_stdout()?, holdfast_nbd::client::Client::connect(&uri.parse()?)?);
+    let (size, mut progress) = (disk.info().size, progress_bar()?);
+    Pipeline::new(disk, timeout).read_all(|offset, data| {
+        progress(offset as f64 * 100.0 / size as f64);
+        out.write_all(&data).context("cannot write the image")
+    })
 }
 
 pub fn progress_bar() -> Result<impl FnMut(f64)> {

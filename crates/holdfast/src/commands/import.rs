@@ -7,27 +7,22 @@ use std::fs::File;
 use std::io::IsTerminal;
 use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Applied, Image, KeyFile, Source};
-use holdfast_manager::api::{
-    Attach, AttachmentInfo, AttachmentState, NewVolume, VolumeInfo, import_name,
-};
+use holdfast_manager::api::{AttachmentInfo, NewVolume, VolumeInfo, import_name};
 use holdfast_map::AttachmentId;
 use holdfast_nbd::client as nbd;
 use holdfast_runtime::client::{Client, Deletion};
 
+use super::holds::{give_back, hold};
 use super::hypervisor::{FormatName, choose, parse_key_file};
 use super::images::{self, if_found};
 use super::project::Owner;
 use crate::listing::print_json;
 use crate::units::{format_size, parse_size};
-
-/// How the name begins under which an import holds an existing volume.
-const HOLDER: &str = "unfinished-import/";
-const REPORTS_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -157,13 +152,7 @@ fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> 
     );
     let client = client.about(&volume);
     let own = hold(&client, &volume, timeout)?;
-    let finish = |()| {
-        let was = client.release(own.id.parse()?, false, timeout)?;
-        let was_held = was.is_some_and(|it| it.state == AttachmentState::Active);
-        ensure!(was_held, "it was taken from this import meanwhile");
-        Ok(())
-    };
-    copy(source, &own).and_then(finish).with_context(|| {
+    copy(source, &own).and_then(|()| give_back(&client, &own, timeout)).with_context(|| {
         format!(
             "{name} may hold part of the image, so nothing can attach it. Repeat the import to resume it. To give \
              up, run `holdfast volume release {}`, and roll back to a snapshot",
@@ -171,37 +160,6 @@ fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> 
         )
     })?;
     Ok(client.show(name)?)
-}
-
-/// Each try has a name of its own, and takes the volume straight from the last. So it is never free between
-/// two tries, and one that was only slow can write no more.
-fn hold(client: &Client, volume: &VolumeInfo, timeout: Duration) -> Result<AttachmentInfo> {
-    let is_an_imports =
-        |it: &&AttachmentInfo| it.holder.as_ref().is_some_and(|it| it.starts_with(HOLDER));
-    let last_try = volume.attachments.first().filter(is_an_imports);
-    if last_try.is_some() {
-        // Its gateway may not yet have reported that it has hung up.
-        if volume.clients > 0 {
-            std::thread::sleep(REPORTS_WITHIN);
-        }
-        let now = client.count_clients(&volume.name, timeout)?;
-        let has_stopped =
-            now.clients == 0 && now.generation == volume.generation && now.gateway.is_some();
-        ensure!(
-            has_stopped,
-            "{} is in use by another import; wait for it, or stop it",
-            volume.name
-        );
-    } else if volume.gateway.is_some() {
-        client.detach(&volume.name, false, timeout)?;
-    }
-    let holder = Some(format!("{HOLDER}{}", humantime::format_rfc3339_nanos(SystemTime::now())));
-    let how = Attach { holder, force: last_try.is_some(), ..Attach::default() };
-    let own = client.attach_guest(&volume.name, how, timeout)?.attachment;
-    if let Some(last_try) = last_try {
-        client.release(last_try.id.parse()?, true, timeout)?;
-    }
-    Ok(own)
 }
 
 fn copy(source: Source, own: &AttachmentInfo) -> Result<()> {

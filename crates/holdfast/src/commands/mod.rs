@@ -7,6 +7,7 @@ mod credential;
 mod drive;
 mod gateway;
 mod gateways;
+mod holds;
 mod host_id;
 mod hypervisor;
 mod images;

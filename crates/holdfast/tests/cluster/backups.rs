@@ -316,8 +316,9 @@ fn backups_and_images_pass_through_pipes_and_from_another_machine() -> Result<()
         "$1" backup create db --to - $via | tee stream | "$1" backup restore db restored --from - $via &&
         ! head -c -1 stream | "$1" backup restore db cut --from - $via &&
         ! "$1" backup restore other misnamed --from - <stream &&
-        "$1" volume export db - $via | "$1" volume import - piped --size 12M $via &&
-        "$1" volume export restored db.qcow2 $via && "$1" volume import db.qcow2 converted $via"#;
+        "$1" volume export db - | "$1" volume import - piped --size 12M $via &&
+        "$1" snapshot create restored@now && "$1" volume export restored@now db.qcow2 $via &&
+        "$1" volume import db.qcow2 converted $via"#;
     shell::script(
         script,
         [env!("CARGO_BIN_EXE_holdfast"), &cluster.dir().to_string_lossy(), &address],
@@ -327,7 +328,7 @@ fn backups_and_images_pass_through_pipes_and_from_another_machine() -> Result<()
     }
     let counts = ["volume list", "snapshot list"]
         .map(|it| json(&cluster, it).unwrap().as_array().map(Vec::len));
-    assert_eq!(counts, [Some(4), Some(0)]);
+    assert_eq!(counts, [Some(4), Some(1)]);
     refused(
         &mut cluster.command(&format!("volume export db - --gateway other --via {address}")),
         "gateway1",

@@ -124,7 +124,7 @@ fn bad_images_and_names_cost_nothing() -> Result<()> {
         ("import torn.qcow2 new", "nothing was imported"),
         ("import good.raw _new", "cannot name"),
         ("export disk other.raw", "exists"),
-        ("export disk - --format raw", "pipe"),
+        ("export disk - --format qcow2", "pipe"),
     ] {
         refused(&mut volume(&cluster, arguments), complaint)?;
     }

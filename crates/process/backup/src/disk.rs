@@ -64,6 +64,32 @@ impl Pipeline {
         Ok(())
     }
 
+    /// Gives `take` every byte of the disk in order, with its offset.
+    pub fn read_all(mut self, mut take: impl FnMut(u64, Bytes) -> Result<()>) -> Result<()> {
+        let mut unread = 0..self.client.info().size;
+        loop {
+            while !self.is_full() && self.ask_to_read(&mut unread) {}
+            let Some((offset, data)) = self.next_data()? else { break };
+            take(offset, data)?;
+        }
+        self.client.disconnect();
+        Ok(())
+    }
+
+    /// Takes one request's worth from the range, unless that is empty.
+    fn ask_to_read(&mut self, unread: &mut Range<u64>) -> bool {
+        let Some(Range { start, end }) = take_request(unread) else { return false };
+        self.submit(start..end, Command::Read { offset: start, length: (end - start) as u32 });
+        true
+    }
+
+    fn next_data(&mut self) -> Result<Option<(u64, Bytes)>> {
+        Ok(self.next_answer()?.map(|answer| match answer {
+            (offset, Answer::Data(data)) => (offset, data),
+            (_, other) => unreachable!("a read ended in {other:?}"),
+        }))
+    }
+
     fn is_full(&self) -> bool {
         self.waiting.len() >= WINDOW_REQUESTS
             || self.waiting.iter().map(|(it, _)| it.end - it.start).sum::<u64>() >= WINDOW_BYTES
@@ -160,20 +186,10 @@ impl Reader {
         }
     }
 
-    /// Over TCP, a client that leaves without this still counts as using its volume.
-    pub fn disconnect(self) {
-        let maps = self.changes.into_iter().chain([self.allocation]).map(|it| it.client);
-        maps.chain([self.data.client]).for_each(Client::disconnect);
-    }
-
     fn ask_ahead(&mut self) -> Result<()> {
         while self.hole.is_none() && !self.data.is_full() {
-            if let Some(Range { start, end }) = take_request(&mut self.unread) {
-                self.data.submit(
-                    start..end,
-                    Command::Read { offset: start, length: (end - start) as u32 },
-                );
-                (self.progress)(start);
+            if self.data.ask_to_read(&mut self.unread) {
+                (self.progress)(self.unread.start);
             } else if !self.changed.is_empty() {
                 let (run, flags) = match self.changed.end - self.changed.start < LONG_RUN {
                     true => (self.changed.clone(), 0),
@@ -206,9 +222,8 @@ impl Reader {
     fn next_piece(&mut self) -> Result<Option<Piece>> {
         while self.ready.is_empty() {
             self.ask_ahead()?;
-            match self.data.next_answer()? {
-                Some((offset, Answer::Data(data))) => self.sort_out(offset, data),
-                Some((_, other)) => unreachable!("a read ended in {other:?}"),
+            match self.data.next_data()? {
+                Some((offset, data)) => self.sort_out(offset, data),
                 None => return Ok(self.hole.take().map(Piece::Zeros)),
             }
         }

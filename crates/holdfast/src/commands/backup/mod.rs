@@ -23,7 +23,6 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-pub use self::gateway::read_whole;
 use crate::listing::{print_json, print_table};
 use crate::units::{format_size, parse_duration};
 

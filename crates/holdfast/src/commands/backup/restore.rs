@@ -10,7 +10,7 @@ use holdfast_backup::disk::Pipeline;
 use holdfast_backup::stream::Stream;
 use holdfast_backup::{Key, Origin, Repository, is_damage};
 use holdfast_manager::api::{NewVolume, VolumeInfo, VolumeSettings, import_name};
-use holdfast_map::{AttachmentId, RateLimits};
+use holdfast_map::RateLimits;
 use holdfast_nbd::BASE_ALLOCATION;
 use holdfast_runtime::client::Opening;
 
@@ -117,12 +117,9 @@ impl Target<'_> {
         })
     }
 
-    fn open(&self, Opening { attachment: own, .. }: &Opening) -> Result<Pipeline> {
-        let (uri, timeout) = (
-            own.uri.replacen(&own.id, &[&own.id, AttachmentId::ALONE].concat(), 1),
-            self.gateway.timeout,
-        );
-        Ok(Pipeline::new(connect(&uri, BASE_ALLOCATION, timeout)?, timeout))
+    fn open(&self, opening: &Opening) -> Result<Pipeline> {
+        let timeout = self.gateway.timeout;
+        Ok(Pipeline::new(connect(&opening.attachment.uri, BASE_ALLOCATION, timeout)?, timeout))
     }
 
     /// Any sooner, the limits would slow the restore, and the labels might leave no room for its mark.

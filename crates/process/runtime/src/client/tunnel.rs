@@ -48,6 +48,10 @@ impl Client {
         Ok(Self { tunnel: Some(Arc::new(tunnel)), ..self })
     }
 
+    pub fn is_far_from_its_gateway(&self) -> bool {
+        self.tunnel.is_some()
+    }
+
     /// `uri` is for the gateway's own machine.
     pub(super) fn uri_from_here(&self, uri: String) -> String {
         let redirected = self.tunnel.as_ref().zip(uri.split_once('?'));

@@ -3,10 +3,12 @@
 //! Invariant: an import's volume gets its name only once it is complete and durable. An import deletes
 //! nothing but its own volume, or an idle one that an import to the same name has left unfinished.
 
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use holdfast_backup::disk::Pipeline;
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Format, Image, KeyFile, LUKS_HEADER_BYTES};
 use holdfast_manager::api::{
@@ -15,6 +17,9 @@ use holdfast_manager::api::{
 use holdfast_map::AttachmentId;
 use holdfast_runtime::client::{Client, Deletion, Guest, Opening};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use super::holds::{give_back, hold};
+use crate::listing::binary_stdout;
 
 pub fn import(
     client: &Client,
@@ -54,7 +59,12 @@ pub fn create_filled(
     timeout: Duration,
     copy: impl FnOnce(&Opening) -> Result<()>,
 ) -> Result<VolumeInfo> {
-    let name = &new.name.clone();
+    let volume = create_unfinished(client, new.clone(), timeout)?;
+    complete(client, (&volume, &new.name), timeout, copy, |_| false)
+}
+
+pub fn create_unfinished(client: &Client, new: NewVolume, timeout: Duration) -> Result<VolumeInfo> {
+    let name = &new.name;
     let unfinished = import_name(name)?;
     if if_found(client.show(name))?.is_some() {
         bail!("a volume named {name:?} already exists; choose another name");
@@ -65,10 +75,19 @@ pub fn create_filled(
              delete --force {unfinished}`"
         )
     })?;
-    let volume = client.create_volume(NewVolume { name: unfinished.clone(), ..new })?;
-    let own = client.about(&volume);
-    let error = match fill(&own, &unfinished, timeout, copy).map(|()| client.rename(&volume, name))
-    {
+    Ok(client.create_volume(NewVolume { name: unfinished, ..new })?)
+}
+
+/// Fills the volume and names it. If the copy fails, the volume is deleted unless that can be resumed.
+pub fn complete(
+    client: &Client,
+    (volume, name): (&VolumeInfo, &str),
+    timeout: Duration,
+    copy: impl FnOnce(&Opening) -> Result<()>,
+    can_resume: impl FnOnce(&anyhow::Error) -> bool,
+) -> Result<VolumeInfo> {
+    let (own, unfinished) = (client.about(volume), volume.name.clone());
+    let error = match fill(&own, &unfinished, timeout, copy).map(|()| client.rename(volume, name)) {
         Ok(Ok(named)) => return Ok(named),
         Ok(Err(error)) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Outdated) => {
             return Err(error).context(format!(
@@ -77,6 +96,11 @@ pub fn create_filled(
             ));
         }
         Ok(Err(error)) => error.into(),
+        Err(error) if can_resume(&error) => {
+            return Err(error).context(format!(
+                "{name} is unfinished. Repeat the command to resume it, or delete {unfinished}"
+            ));
+        }
         Err(error) => error,
     };
     let by_force = Deletion { force: true, with_snapshots: false, purge: true };
@@ -93,6 +117,12 @@ pub fn fill(
     timeout: Duration,
     copy: impl FnOnce(&Opening) -> Result<()>,
 ) -> Result<()> {
+    // Over TCP nothing else keeps a rival out, or shows that a try which was killed has gone.
+    if client.is_far_from_its_gateway() {
+        let volume = client.show(name)?;
+        let opening = Opening { attachment: hold(client, &volume, timeout)?, volume };
+        return copy(&opening).and_then(|()| give_back(client, &opening.attachment, timeout));
+    }
     let opening = client.open(name, &Guest::default(), timeout)?;
     copy(&opening)?;
     ensure!(
@@ -116,8 +146,10 @@ pub fn export(
     (file, format): (&Path, Format),
     timeout: Duration,
 ) -> Result<()> {
-    let copy =
-        |uri: String| holdfast_hypervisor::export(&uri.parse()?, file, format, progress_bar()?);
+    let copy = |uri: String| match file == Path::new("-") {
+        true => pour(&uri, timeout),
+        false => holdfast_hypervisor::export(&uri.parse()?, file, format, progress_bar()?),
+    };
     if let Ok(snapshot) = name.parse::<SnapshotName>() {
         let before = client.show_snapshot(&snapshot)?.exports;
         let export = client.ask_export(&snapshot)?;
@@ -139,6 +171,10 @@ pub fn export(
         }
         return copied;
     }
+    ensure!(
+        !client.is_far_from_its_gateway(),
+        "from another machine, only a snapshot can be exported; take one of {name}"
+    );
     let volume = client.count_clients(name, timeout)?;
     ensure!(
         volume.clients == 0,
@@ -151,6 +187,16 @@ pub fn export(
         client.detach(name, false, timeout)?;
     }
     copied
+}
+
+/// Every byte of the disk, to standard output.
+fn pour(uri: &str, timeout: Duration) -> Result<()> {
+    let (mut out, disk) = (binary_stdout()?, holdfast_nbd::client::Client::connect(&uri.parse()?)?);
+    let (size, mut progress) = (disk.info().size, progress_bar()?);
+    Pipeline::new(disk, timeout).read_all(|offset, data| {
+        progress(offset as f64 * 100.0 / size as f64);
+        out.write_all(&data).context("cannot write the image")
+    })
 }
 
 pub fn progress_bar() -> Result<impl FnMut(f64)> {

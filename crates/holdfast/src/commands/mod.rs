@@ -7,11 +7,13 @@ mod credential;
 mod drive;
 mod gateway;
 mod gateways;
+mod holds;
 mod host_id;
 mod hypervisor;
 mod images;
 mod import;
 mod init;
+mod job;
 mod libvirt_hook;
 mod local;
 mod loss;
@@ -31,6 +33,7 @@ mod trash;
 mod tune_tcp;
 mod upgrade;
 mod verify;
+mod via;
 mod volume;
 mod waiting;
 
@@ -65,6 +68,8 @@ pub enum Command {
     Trash(trash::Args),
     /// Copy volumes to a folder or to S3, and bring them back into any cluster.
     Backup(backup::Args),
+    /// List, watch or cancel the work that goes on in the managers.
+    Job(job::Args),
     /// Say how the cluster is, and what to do about anything that is wrong.
     Status(status::Args),
     /// Watch commit waits, the busiest volumes, rebuilds and events as they happen.
@@ -144,6 +149,7 @@ impl Command {
             Self::Project(args) => project::run(args, cluster),
             Self::Trash(args) => trash::run(args, cluster),
             Self::Backup(args) => backup::run(args, cluster),
+            Self::Job(args) => job::run(args, cluster),
             Self::Status(args) => status::run(args, cluster),
             Self::Top(args) => top::run(args, cluster),
             Self::Dashboard => top::dashboard(cluster),

@@ -18,3 +18,6 @@ needed no change. Each try has its own name and takes the volume by force from t
 a wrong image would be permanent.
 
 **A wrong guess.** The copy first asked to be `~alone`, as an export does. A gateway counts a named attachment as in use, and refused the import's own connection.
+
+**Typed input.** Of 35 forms of the command, one was misread in silence: a qcow2 file in a pipe, with its own length as `--size`. A stream that begins as a
+packed image does is now refused without `--format raw`. Its contents still never choose how it is read.

@@ -3,6 +3,7 @@
 //! Invariant: the same guests run throughout, and every step has the managers store something.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use holdfast_verify::Workload;
 
 use crate::{Cluster, Load, Process, Role, Spec, eventually, rolling, shell};
 
+/// Within a superblock, in every format.
+const FORMAT_AT: u64 = 8;
 const VOLUMES: usize = 3;
 /// For each guest, in a second.
 const REQUESTS: u32 = 500;
@@ -96,6 +99,20 @@ impl Trial<'_> {
         })
     }
 
+    /// Whether their first superblocks are of the format that this program writes at its own release.
+    fn check_drives_have(&self, program: &Path) -> Result<()> {
+        let formats = shell::run(Command::new(program).arg("formats"))?;
+        let wanted = formats.lines().find_map(|it| it.strip_prefix("drive"));
+        let wanted: u32 = wanted.context("it names no format of drives")?.trim().parse()?;
+        for drive in self.cluster.drive_paths()? {
+            let mut found = [0; 4];
+            fs::File::open(&drive)?.read_exact_at(&mut found, FORMAT_AT)?;
+            let found = u32::from_le_bytes(found);
+            ensure!(found == wanted, "{} has format {found}, and not {wanted}", drive.display());
+        }
+        Ok(())
+    }
+
     fn end_step(&mut self, name: &str) -> Result<()> {
         self.snapshots += 1;
         let (number, volume) = (self.snapshots, self.snapshots % VOLUMES);
@@ -137,24 +154,13 @@ impl Trial<'_> {
 
     /// Afterwards every process reads what the new release has written.
     fn finish(&mut self, release: u8) -> Result<()> {
-        let Plan { old, new, cuts_power } = self.plan;
+        let Plan { new, cuts_power, .. } = self.plan;
         self.cluster.run("upgrade finish")?;
         if *cuts_power {
             self.cut_power(new, &[])?;
         }
         ensure!(self.status()?.active_release == release, "the new release is not active");
-        let [before, after] = [old, new].map(|it| shell::run(Command::new(it).arg("formats")));
-        let of_drives =
-            |all: String| all.lines().find(|it| it.starts_with("drive")).map(String::from);
-        let has_changed = of_drives(before?) != of_drives(after?);
-        for drive in self.cluster.drive_paths()?.iter().filter(|_| has_changed) {
-            eventually("a drive to take the new format", || {
-                let found =
-                    shell::attempt(Command::new(old).args(["drive", "inspect"]).arg(drive))?;
-                ensure!(found.stderr.contains("reads up to"), "{}{}", found.stdout, found.stderr);
-                Ok(Some(()))
-            })?;
-        }
+        eventually("the drives to take the new format", || self.check_drives_have(new).map(Some))?;
         self.end_step("upgrade finish")?;
         self.pass(new, release)
     }

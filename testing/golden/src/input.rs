@@ -118,7 +118,7 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
 
     numbers! {
         deserialize_u8 visit_u8, deserialize_u16 visit_u16,
-        deserialize_u32 visit_u32, deserialize_u64 visit_u64,
+        deserialize_u32 visit_u32, deserialize_u64 visit_u64, deserialize_u128 visit_u128,
     }
 
     serde::forward_to_deserialize_any! {

@@ -36,7 +36,7 @@ pub struct Import {
     name: String,
     #[command(flatten)]
     owner: Owner,
-    /// Of a file. [default: by its extension, .raw or .qcow2]
+    /// Only a file can be qcow2. [default: by a file's extension, .raw or .qcow2]
     #[arg(long, value_enum)]
     format: Option<FormatName>,
     /// The exact length of a pipe, without which one that broke would pass for a whole image.
@@ -77,21 +77,29 @@ impl Import {
         );
         let is_uri = kind.is_err() && (text.contains("://") || text.starts_with("nbd:"));
         if !is_pipe && !is_uri {
+            kind.with_context(|| {
+                format!("{text} is neither a file, nor -, nor a URI such as nbd://HOST:PORT/EXPORT")
+            })?;
             return Image::open(source, choose(*format, source)?).map(Input::File);
         }
         ensure!(
             !matches!(format, Some(FormatName::Qcow2)),
             "only a file can be qcow2. Save it as one, or serve it with `qemu-nbd --read-only -f qcow2`"
         );
+        let is_raw = format.is_some();
         if is_uri {
-            return Source::nbd(&text.trim().parse()?).map(Input::Stream);
+            return Source::nbd(&text.trim().parse()?, is_raw).map(Input::Stream);
         }
         let size = size.context("a pipe does not tell its length: give that as --size")?;
         Ok(Input::Stream(if text == "-" {
             ensure!(!std::io::stdin().is_terminal(), "nothing is piped to this command");
-            Source::pipe(std::io::stdin(), size)
+            Source::pipe(std::io::stdin(), size, is_raw)
         } else {
-            Source::pipe(File::open(source).with_context(|| format!("cannot read {text}"))?, size)
+            Source::pipe(
+                File::open(source).with_context(|| format!("cannot read {text}"))?,
+                size,
+                is_raw,
+            )
         }))
     }
 }

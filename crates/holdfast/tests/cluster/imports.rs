@@ -61,6 +61,7 @@ fn a_broken_pipe_gives_no_volume_and_a_repeat_resumes() -> Result<()> {
     fs::write(cluster.dir().join("in"), noise(1, 20 * MIB))?;
     for (script, complaint) in [
         ("cat in | $H volume import - db", "--size"),
+        ("gzip <in | head -c 1M | $H volume import - db --size 1M", "as a gzip file"),
         ("cat in | $H volume import - db --size 20M --format qcow2", "only a file"),
         ("cat in | $H volume import - db --size 1M", "more than 1048576 bytes"),
         ("$H volume import 'nbd+unix:///?socket=none' db", "cannot open"),

@@ -41,7 +41,7 @@ impl Format {
 
     /// Goes by the name, never the contents: a guest can write any header into its raw disk.
     pub fn by_extension(path: &Path) -> Option<Self> {
-        match path.extension()?.to_str()? {
+        match path.extension()?.to_ascii_lowercase().to_str()? {
             "raw" => Some(Self::Raw),
             "qcow2" => Some(Self::Qcow2),
             _ => None,

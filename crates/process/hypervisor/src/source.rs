@@ -13,6 +13,15 @@ use crate::Image;
 use crate::remote::{self, REQUEST_BYTES, parts};
 
 const PIECE_BYTES: u64 = 8 << 20;
+const PACKINGS: [(&str, &[u8]); 7] = [
+    ("a qcow2 file", b"QFI\xfb"),
+    ("a VMDK file", b"KDMV"),
+    ("a gzip file", b"\x1f\x8b\x08"),
+    ("an xz file", b"\xfd7zXZ\0"),
+    ("a zstd file", b"\x28\xb5\x2f\xfd"),
+    ("`rbd export-diff`", b"rbd diff v"),
+    ("`rbd export --export-format 2`", b"rbd image v2"),
+];
 
 pub(crate) enum Piece {
     Data(u64, Vec<u8>),
@@ -21,6 +30,8 @@ pub(crate) enum Piece {
 
 pub struct Source {
     pub size_bytes: u64,
+    /// The user has said so. Otherwise, it is refused if it begins as a packed image does.
+    is_surely_raw: bool,
     kind: Kind,
 }
 
@@ -32,22 +43,33 @@ enum Kind {
 
 impl From<Image> for Source {
     fn from(image: Image) -> Self {
-        Self { size_bytes: image.size_bytes, kind: Kind::File(image) }
+        Self { size_bytes: image.size_bytes, is_surely_raw: true, kind: Kind::File(image) }
     }
 }
 
 impl Source {
-    pub fn nbd(uri: &Uri) -> Result<Self> {
+    pub fn nbd(uri: &Uri, is_surely_raw: bool) -> Result<Self> {
         let disk = Client::connect(uri).with_context(|| format!("cannot open {uri}"))?;
-        Ok(Self { size_bytes: disk.info().size, kind: Kind::Nbd(disk.into()) })
+        Ok(Self { size_bytes: disk.info().size, is_surely_raw, kind: Kind::Nbd(disk.into()) })
     }
 
     /// Of raw bytes. Only the size can tell its end from the death of whatever feeds it.
-    pub fn pipe(pipe: impl Read + Send + 'static, size_bytes: u64) -> Self {
-        Self { size_bytes, kind: Kind::Pipe(Box::new(pipe)) }
+    pub fn pipe(pipe: impl Read + Send + 'static, size_bytes: u64, is_surely_raw: bool) -> Self {
+        Self { size_bytes, is_surely_raw, kind: Kind::Pipe(Box::new(pipe)) }
     }
 
-    pub(crate) fn read(self, take: impl FnMut(Piece) -> Result<()>) -> Result<()> {
+    pub(crate) fn read(self, mut take: impl FnMut(Piece) -> Result<()>) -> Result<()> {
+        let take = |piece: Piece| {
+            if let Piece::Data(0, data) = &piece
+                && let Some((kind, _)) = PACKINGS.iter().find(|it| data.starts_with(it.1))
+            {
+                ensure!(
+                    self.is_surely_raw,
+                    "it begins as {kind} does, and must be a raw disk. Unpack it, or give --format raw if it is one"
+                );
+            }
+            take(piece)
+        };
         match self.kind {
             Kind::Nbd(disk) => read_export(*disk, take),
             Kind::Pipe(pipe) => read_pipe(pipe, self.size_bytes, take),

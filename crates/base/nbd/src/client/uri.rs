@@ -48,14 +48,14 @@ fn parse(text: &str) -> Result<Uri, &'static str> {
     let (scheme, rest) = text.split_once("://").ok_or("it has no scheme")?;
     let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
     let (authority, export) = rest.split_once('/').unwrap_or((rest, ""));
-    let address = match scheme {
+    let address = match scheme.to_ascii_lowercase().as_str() {
         "nbd+unix" if authority.is_empty() => {
             let socket = query.split('&').find_map(|pair| pair.strip_prefix("socket="));
             let socket = socket.filter(|path| !path.is_empty()).ok_or("it names no socket")?;
             Address::Unix(unescape(socket)?.into())
         }
         "nbd+unix" => return Err("three slashes must follow nbd+unix:"),
-        "nbd" => parse_authority(authority)?,
+        "nbd" | "nbd+tcp" => parse_authority(authority)?,
         _ => return Err("its scheme is not supported"),
     };
     Ok(Uri { address, export: unescape(export)?, text: text.into() })
@@ -95,6 +95,7 @@ mod tests {
             ("nbd+unix://?x=1&socket=a%20b", Address::Unix("a b".into()), ""),
             ("nbd://example.com/db%40monday", tcp("example.com", 10809), "db@monday"),
             ("nbd://[::1]:99/a/b", tcp("::1", 99), "a/b"),
+            ("NBD+TCP://a:1", tcp("a", 1), ""),
             ("nbd://[::1]", tcp("::1", 10809), ""),
         ] {
             let uri: Uri = text.parse().unwrap();

@@ -85,7 +85,8 @@ impl Trial<'_> {
         processes.rotate_left(2 * turn);
         for (done, process) in (1..).zip(&processes) {
             self.cluster.run("wait control-plane")?;
-            rolling::restart(&mut self.cluster, process)?;
+            let running = self.cluster.process(&process.name)?;
+            rolling::restart(&mut self.cluster, &running)?;
             self.end_step(&process.name)?;
             if self.plan.cuts_power && done == processes.len().div_ceil(2) {
                 self.cut_power(program, &processes[done..])?;

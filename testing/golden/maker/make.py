@@ -31,7 +31,6 @@ HERE = Path(__file__).resolve().parent
 DIR, ADDRESS = Path("/tmp/holdfast-golden"), "127.0.51.1"
 NBD_PORT = 10809
 AWAY = "server1"
-FOR_EVER = "365000d"
 A_LIFETIME = "36500d"
 BACKED_UP = ["tenant@full", "tenant@increment"]
 MIB = 1 << 20
@@ -194,8 +193,8 @@ def store_layers(cluster: Cluster) -> None:
 
 
 def store_tenants(cluster: Cluster) -> None:
-    """A project, its trash, schedules, a named attachment and backups. None of it expires."""
-    cluster.run(f"project create acme --quota 1G --max-volumes 9 --max-snapshots 99 --keep-trash {A_LIFETIME}")
+    """A project, its trash, schedules, a named attachment and backups."""
+    cluster.run("project create acme --quota 1G --max-volumes 9 --max-snapshots 99 --keep-trash 3650d")
     cluster.create("tenant", 4, "--project acme --label tier=gold --serial S-1 --iops 9000")
     cluster.run("volume limit tenant --burst-iops 20000 --burst-for 30s")
     cluster.create("tenant-log", 4, "--project acme")
@@ -205,6 +204,7 @@ def store_tenants(cluster: Cluster) -> None:
             disk.scatter(name, 5 * start)
         cluster.snapshot(name)
         cluster.run(f"backup create {name} --to file://{DIR}/backups")
+    cluster.run("volume attach tenant-log")
     cluster.snapshot("tenant@joint", "tenant-log@joint")
     for name in ["tenant-log", "trashed"]:
         with cluster.tool(name) as disk:
@@ -230,10 +230,10 @@ def store_tenants(cluster: Cluster) -> None:
 
 
 def store_credentials(cluster: Cluster) -> None:
-    cluster.run(f"credential rotate --all --valid-for {FOR_EVER}")
+    cluster.run(f"credential rotate --all --valid-for {A_LIFETIME}")
     confined = ["nbd-client backup --volume db", "project acme", "backup nightly --volume tenant"]
     for holder in ["admin former", "read-only monitor", *confined]:
-        cluster.run(f"credential issue {holder} --valid-for {FOR_EVER}")
+        cluster.run(f"credential issue {holder} --valid-for {A_LIFETIME}")
     cluster.run("credential revoke admin-former")
 
 
@@ -257,7 +257,7 @@ def start_guests(cluster: Cluster) -> dict[str, Disk]:
     writers["write-through"] = cluster.guest("write-through")
 
     cluster.create("remote")
-    export = urlsplit(cluster.run("volume uri remote")).path[1:].split("~")[0]
+    export = urlsplit(cluster.run("volume uri remote")).path[1:]
     writers["remote"] = Disk(cluster.models["remote"], socket.create_connection((ADDRESS, NBD_PORT)), export, True)
 
     for name in ["migrating", "migrated"]:

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_block::BLOCK_BYTES;
-use holdfast_hypervisor::{Applied, Image, Source};
+use holdfast_hypervisor::{Applied, Image, KeyFile, Source};
 use holdfast_manager::api::{
     Attach, AttachmentInfo, AttachmentState, NewVolume, VolumeInfo, import_name,
 };
@@ -19,7 +19,7 @@ use holdfast_map::AttachmentId;
 use holdfast_nbd::client as nbd;
 use holdfast_runtime::client::{Client, Deletion};
 
-use super::hypervisor::{FormatName, choose};
+use super::hypervisor::{FormatName, choose, parse_key_file};
 use super::images::{self, if_found};
 use super::project::Owner;
 use crate::listing::print_json;
@@ -46,6 +46,9 @@ pub struct Import {
     /// blocks that differ are written, and its snapshots stay. Nothing can attach it until an import has succeeded.
     #[arg(long, conflicts_with_all = ["project", "labels", "serial"])]
     overwrite: bool,
+    /// Encrypt a file's contents with the passphrase in this one. Its zeros then take space.
+    #[arg(long, value_name = "FILE", value_parser = parse_key_file, conflicts_with = "overwrite")]
+    key_file: Option<KeyFile>,
 }
 
 enum Input {
@@ -58,7 +61,9 @@ impl Import {
         let (input, name) = (self.open()?, &self.name);
         let new = NewVolume { name: name.clone(), ..self.owner.into() };
         let volume = match (input, self.overwrite) {
-            (Input::File(image), false) => images::import(client, &image, new, timeout),
+            (Input::File(image), false) => {
+                images::import(client, &image, self.key_file.as_ref(), new, timeout)
+            }
             (Input::Stream(source), false) => create(client, source, new, timeout),
             (Input::File(image), true) => overwrite(client, image.into(), name, timeout),
             (Input::Stream(source), true) => overwrite(client, source, name, timeout),
@@ -87,6 +92,10 @@ impl Import {
             "only a file can be qcow2. Save it as one, or serve it with `qemu-nbd --read-only -f qcow2`"
         );
         let is_raw = format.is_some();
+        ensure!(
+            self.key_file.is_none(),
+            "only a file can be encrypted as it is imported; save it as one"
+        );
         if is_uri {
             return Source::nbd(&text.trim().parse()?, is_raw).map(Input::Stream);
         }

@@ -1,10 +1,11 @@
-// Preloaded into gateways, so that every machine passes for the one host on which a release's bytes
-// were made. A gateway rightly voids its retained writes and its guests' notes on any other.
+// Preloaded into gateways and servers, so that every machine passes for the one host on which a release's bytes
+// were made. On any other, a gateway rightly voids its shared memory, and a server takes its drives for duplicates.
 //
 // Paths are relative to the cluster's folder, in which `holdfast local` starts its processes.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <limits.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -34,10 +35,15 @@ int open64(const char *path, int flags, ...) {
     return NEXT(open64)(is_own ? own : path, flags, mode);
 }
 
-// The shared memory is always on the same device, and at the same path.
+// The shared memory is always on the same device, and at the same path. A drive is always the same file.
 int statx(int dir, const char *path, int flags, unsigned mask, struct statx *found) {
     int outcome = NEXT(statx)(dir, path, flags, mask, found);
     if (outcome == 0 && begins(path, "memory/")) found->stx_dev_major = found->stx_dev_minor = 0;
+    if (outcome == 0 && path && fnmatch("*/drives/*.img", path, 0) == 0) {
+        found->stx_dev_major = found->stx_dev_minor = found->stx_ino = 0;
+        found->stx_btime = (struct statx_timestamp){0};
+        for (const char *at = strrchr(path, '/'); *at; at++) found->stx_ino = found->stx_ino * 131 + *at;
+    }
     return outcome;
 }
 

@@ -65,6 +65,8 @@ class Cluster:
             f"local up --detach --dir {DIR} --servers-per-rack 2 --shards-per-server 2 --gateways 2 "
             "--drive-size 64M --drive-kind sim --sim-latency 2ms --set gateway.lanes=2",
             "--role-exec=gateway=sh host/on-host.sh",
+            "--role-exec=server=env LD_PRELOAD=host/host.so",
+            "--set=server.host-id=golden",
             *(f"--rack-address=rack{rack}={ADDRESS}" for rack in (1, 2, 3)),
         )
 

@@ -89,6 +89,8 @@ pub struct Cluster {
     _down: Cleanup,
     /// Removes the shared memory of a cluster that was unpacked.
     memory: Option<Cleanup>,
+    /// A lock, held by one that was unpacked and must keep some of its addresses.
+    turn: Option<fs::File>,
     caches: BTreeMap<PathBuf, Cache>,
     network: Option<Network>,
 }
@@ -110,6 +112,7 @@ impl Cluster {
         Ok(Self {
             _down: Cleanup::new(TEAR_DOWN, [&spec.program, &dir])?,
             memory: None,
+            turn: None,
             network: spec.namespaces.then(|| Network::create(spec.racks)).transpose()?,
             stopped: BTreeSet::new(),
             frozen: BTreeSet::new(),

@@ -21,12 +21,20 @@ const UNPACK: &str = r#"cd "$1"
     mv memory/* "$memory" && rmdir memory && ln -s "$memory" memory
     printf %s "$memory""#;
 
+/// Not in TMPDIR, which differs between the runs that must agree.
+const TURN: &str = "/tmp/holdfast-golden.lock";
+
 impl Cluster {
     /// Every process is stopped. `release` is a folder such as testing/golden/release-1.
     pub fn unpack(spec: Spec, release: &Path) -> Result<Self> {
         let mut cluster = Self::in_new_folder(spec)?;
         let memory = shell::script(UNPACK, [&cluster.dir, release])?;
         cluster.memory = Some(Cleanup::new(r#"rm -r "$1""#, [memory])?);
+        if !release.ends_with("release-1") {
+            let turn = fs::File::create(TURN)?;
+            turn.lock()?;
+            cluster.turn = Some(turn);
+        }
         cluster.move_to_free_ports()?;
         cluster.restore_etcd()?;
         for Process { name, log, .. } in cluster.processes()? {
@@ -43,7 +51,13 @@ impl Cluster {
         shape.rack_addresses.clear();
         let new = holdfast_local::LocalCluster::open_or_create(&self.dir.join("ports"), shape)?;
         let addresses = |cluster: &holdfast_local::LocalCluster| {
-            cluster.list().into_iter().flat_map(|it| it.addresses.into_iter().chain(it.metrics))
+            cluster.list().into_iter().flat_map(|mut it| {
+                // A manager's second address is that of its API, by which the map's council knows it.
+                if self.turn.is_some() && it.role == holdfast_local::Role::Manager {
+                    it.addresses.truncate(1);
+                }
+                it.addresses.into_iter().chain(it.metrics)
+            })
         };
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();

@@ -34,3 +34,7 @@ id is not made from its key. New files therefore say `format = 1`, and the messa
 
 **The values.** They were encoded in the commit that pinned them, before any stored type changed. Encoding them again cannot show that two
 fields of one type have changed places, which the digests did. So each file also lists the names of fields and variants in order.
+
+**Freezing release 2.** A trial showed that its bytes would not have opened when unpacked: its drives take a copied file for a duplicate, and its map names the
+managers' addresses. `drive adopt --newest` and `map confirm` would have had the later build rewrite those bytes before the start that is being tested. So servers
+run on the pretended host too, and the addresses are kept. The five tests then take turns, in 132 s on a busy machine.

@@ -21,3 +21,7 @@ a wrong image would be permanent.
 
 **Typed input.** Of 35 forms of the command, one was misread in silence: a qcow2 file in a pipe, with its own length as `--size`. A stream that begins as a
 packed image does is now refused without `--format raw`. Its contents still never choose how it is read.
+
+**Tried for real.** An image with three snapshots, a discard and a growth was carried from Ceph 16.2 by the guide's commands, and a like volume from a cluster of
+79b26d2. Every snapshot and the head compared equal. The four imports wrote 32 MiB, 12 KiB, 3 MiB and 1 MiB. `virsh blockcopy` moved an idle QEMU from Ceph.
+The guide first said that a pivot leaves the saved definition alone, but libvirt 9.0 changed it too.

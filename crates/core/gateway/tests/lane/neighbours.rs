@@ -9,7 +9,13 @@ const fn micros(count: u64) -> Duration {
 }
 
 /// About 700 MiB/s.
-const QUICK: Physics = Physics { unit: micros(5), round_trip: micros(200), flush: micros(20) };
+const QUICK: Physics = Physics {
+    unit: micros(5),
+    round_trip: micros(200),
+    flush: micros(20),
+    jitter: Duration::ZERO,
+    turn: Duration::ZERO,
+};
 const SLOW_DRIVES: Physics = Physics { flush: micros(2000), ..QUICK };
 /// 2,500 commits a second.
 const THIN: Physics = Physics { unit: micros(100), ..QUICK };
@@ -189,4 +195,81 @@ fn a_busy_database_waits_for_no_scan() {
     let got = town.run(500);
     let busy = &got[28..];
     assert!(p99(busy) < micros(3000) && share(busy) > 0.29, "{:?} {}", p99(busy), share(busy));
+}
+
+/// Volumes of which a few are far busier than the rest, as in `holdfast bench --shape skewed`.
+fn add_skewed(town: &mut Town, volumes: u32, per_second: f64) {
+    let weights = (1..=volumes).map(|rank| f64::from(rank).powf(-0.9));
+    let total: f64 = weights.clone().sum();
+    weights.for_each(|it| town.add(1, 0..1, commits((per_second * it / total) as u64)));
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    let jittery = Physics { round_trip: micros(2000), jitter: micros(10_000), ..QUICK };
+    let [(_, least), (mut town, wait)] =
+        [Town::lawless(jittery), Town::new(1, jittery)].map(|mut town| {
+            add_skewed(&mut town, 133, 6667.0);
+            town.run(500);
+            let wait = p99(&town.run(2000));
+            (town, wait)
+        });
+    assert!(wait < least * 21 / 20, "{wait:?}, and {least:?} with no scheduler");
+    town.add(1, 0..1, SCAN);
+    let got = town.run(1000);
+    let (wait, share) = (p99(&got[..8]), got[133].share);
+    assert!(wait < least * 3 / 2 && share > 0.2, "{wait:?} {share}");
+}
+
+/// The busiest of a host's databases: its log, its pages' reads, its small writes and its checkpoints.
+fn add_busy_database(town: &mut Town) {
+    town.add(1, 0..1, Job { op: Op::GroupCommit, blocks: 5, depth: 1, ..commits(3400) });
+    town.add_beside(Job { op: Op::Read, blocks: 2, ..commits(1900) });
+    town.add_beside(commits(400));
+    town.add_beside(Job { blocks: 2, depth: 32, pace: Some((500, micros(500_000))), ..LOAD });
+}
+
+#[test]
+fn a_database_that_has_been_kept_waiting_is_not_taken_for_a_flood() {
+    let (mut town, _) = town(1, QUICK);
+    add_busy_database(&mut town);
+    town.run(1000);
+    town.add(24, 0..1, SCAN);
+    town.add(8, 0..1, LOAD);
+    town.stall(micros(50_000));
+    town.run(300);
+    let got = town.run(700);
+    let (wait, share) = (p99(&got[4..7]), share(&got[8..]));
+    assert!(wait < micros(3000) && share > 0.5, "{wait:?} {share}");
+}
+
+#[test]
+fn a_path_that_has_become_slower_still_carries_a_growing_load() {
+    let jittery = Physics { round_trip: micros(2000), jitter: micros(10_000), ..QUICK };
+    let busy = Physics { round_trip: micros(5000), turn: micros(10_000), ..QUICK };
+    for physics in [jittery, busy, Physics { round_trip: micros(6000), ..QUICK }] {
+        let mut town = Town::new(1, QUICK);
+        add_skewed(&mut town, 16, 1000.0);
+        town.run(1000);
+        town.physics = physics;
+        add_skewed(&mut town, 16, 6000.0);
+        town.run(500);
+        // It looks like an overload for a moment.
+        town.physics.round_trip += micros(20_000);
+        town.run(200);
+        town.physics = physics;
+        town.run(2000);
+        let wait = p99(&town.run(1000));
+        // A commit takes up to three round trips here.
+        let longest = physics.round_trip + physics.jitter * 2 + physics.turn;
+        assert!(wait < longest * 3 + micros(1000), "{wait:?}");
+    }
+}
+
+#[test]
+fn a_floods_own_queue_never_becomes_the_usual_delay() {
+    let (mut town, _) = town(1, Physics { unit: micros(20), round_trip: micros(500), ..QUICK });
+    town.add(4, 0..1, Job { blocks: 2, depth: 256, ..LOAD });
+    let [early, _, late] = [2000, 28_000, 2000].map(|span| p99(&town.run(span)[..4]));
+    assert!(late < early * 5 / 4, "{early:?} {late:?}");
 }

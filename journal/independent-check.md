@@ -451,7 +451,7 @@ Three bugs were new, and all are mended.
 The check had three faults of its own. `--second-fault` kept a drive limping while `bad-drive` waited for health, which L11 rightly denies. `rotten-tail` often let its group go on
 before the rot; it still fails on `f382b6a5`. A reviewing model found both changes as strict. And `cut-merges` left a volume behind when `status` named no full drive. It now goes by refused writes, which nobody has reviewed.
 
-The documents were also compared with the list. No row's words had changed. [The list](../docs/promises.md#what-has-been-narrowed-since) now says what the fixes have narrowed.
+The documents were also compared with the list. No row's words had changed. [The list](../docs/promises.md#what-safety-costs) now says what the fixes have narrowed.
 
 ### After the last fix, on `f7625180`
 

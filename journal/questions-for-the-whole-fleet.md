@@ -17,3 +17,5 @@ The yardstick for each is `bare_commits`, on the same machines and at the same r
 Five addresses on loopback ran 10 servers and 40 volumes at 1,000 commits a second, through all the faults. The cuts dropped 10 writes and tore 4. Every volume was served 8 s after the return, by metrics that can be two seconds old, and no promise was broken.
 
 It found two things. etcd checks a peer's source address, so the first host must be 127.0.0.1. And `holdfast bench` wanted 16M of each volume, which is 1.9 TB of copies, so it now takes 4M.
+
+Loopback cannot show whether the staged faults work between machines whose clocks and speeds differ. So the 24 machines of the first question go through them too, before a hundred are asked to.

@@ -9,6 +9,7 @@ use holdfast_map::MapReceipt;
 use holdfast_wire::control::Tenure;
 
 use crate::elder::Elder;
+use crate::idle_checks::IdleChecks;
 use crate::lateness::Lateness;
 use crate::meter::Meter;
 use crate::outbox::Outbox;
@@ -25,6 +26,7 @@ pub struct Context {
     pub routes: Routes,
     pub outbox: Outbox,
     pub scheduler: Scheduler,
+    pub idle_checks: IdleChecks,
     pub timers: Timers,
     pub completions: VecDeque<Completion>,
     /// The outcomes of visitors' requests, by tag.

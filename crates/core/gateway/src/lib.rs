@@ -17,6 +17,7 @@ mod flow;
 mod guest;
 mod handshake;
 mod host;
+mod idle_checks;
 mod lane;
 mod lateness;
 mod link;

@@ -75,6 +75,7 @@ impl Lane {
             host,
             routes: Default::default(),
             outbox: Default::default(),
+            idle_checks: Default::default(),
             timers: Default::default(),
             completions: VecDeque::new(),
             parent_reads: VecDeque::new(),
@@ -195,6 +196,9 @@ impl Lane {
 
     /// Lets out whatever has been waiting for a gate that is now open.
     fn give_turns(&mut self) {
+        while let Some(id) = self.cx.idle_checks.call_next(self.cx.now) {
+            self.with_volume(id, Volume::check_for_idle_flushes);
+        }
         while let Some(sender) = self.cx.scheduler.call_next(self.cx.now) {
             match sender {
                 RouteUser::Sealed(group) => self.sealed.dispatch(&mut self.cx, group),
@@ -347,7 +351,8 @@ impl Node for Lane {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let others = [self.cx.timers.next_alarm(), self.cx.scheduler.wake_at(self.cx.now)];
+        let Context { now, timers, scheduler, idle_checks, .. } = &self.cx;
+        let others = [timers.next_alarm(), scheduler.wake_at(*now), idle_checks.wake_at(*now)];
         others.into_iter().flatten().chain([self.steer_at()]).min()
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use holdfast_block::VolumeId;
 use smallvec::SmallVec;
 
 use crate::context::{Context, Rare};
@@ -20,20 +21,49 @@ struct Flush {
     caller: Caller,
     needs: Mark,
     arrival: Arrival,
-    /// The positions of the streams that it needs fresh word on.
+    /// The positions of the streams that it needs fresh word on. If there are none, any one will do.
     stripes: SmallVec<[usize; 4]>,
+}
+
+impl Flush {
+    /// An export has no groups, and nothing to save.
+    fn has_word(&self, streams: &[Stream]) -> bool {
+        if self.stripes.is_empty() && !streams.is_empty() {
+            return streams.iter().any(|it| it.has_word_for(self.arrival));
+        }
+        self.stripes.iter().all(|&stripe| streams[stripe].has_word_for(self.arrival))
+    }
+
+    fn borrow_word(&self, cx: &mut Context, streams: &mut [Stream]) -> bool {
+        streams.is_empty() || streams.iter_mut().any(|it| it.borrow_word(cx, self.arrival))
+    }
+}
+
+/// The volume's place among those that check for flushes which have nothing to save.
+enum Turn {
+    None,
+    Awaited,
+    /// It lasts until the flush of this number has been answered.
+    UsedFor(u64),
 }
 
 /// In order of arrival. A later flush needs all that an earlier one does, so only the first is
 /// ever looked at.
-#[derive(Default)]
 pub struct Flushes {
+    volume: VolumeId,
     queue: VecDeque<Flush>,
     /// Where the last flush turned. A clean one that finds no word does the same, so that they can share a check.
     last_stripe: usize,
+    /// The number of the last flush that followed a write.
+    last_commit: u64,
+    turn: Turn,
 }
 
 impl Flushes {
+    pub fn new(volume: VolumeId) -> Self {
+        Self { volume, queue: VecDeque::new(), last_stripe: 0, last_commit: 0, turn: Turn::None }
+    }
+
     pub fn push(
         &mut self,
         cx: &mut Context,
@@ -48,34 +78,71 @@ impl Flushes {
         );
         let is_relayed = matches!(caller, Caller::Visitor(_));
         let arrival = Arrival { number: cx.next_number(), at: cx.now, is_relayed };
-        let mut stripes: SmallVec<[usize; 4]> =
+        let stripes: SmallVec<[usize; 4]> =
             (0..streams.len()).filter(|&stripe| streams[stripe].take_written()).collect();
-        // An export has no groups, and nothing to save.
-        if stripes.is_empty() && !streams.is_empty() {
-            let with_word = streams.iter_mut().position(|it| it.borrow_word(cx, arrival));
-            stripes.push(with_word.unwrap_or(self.last_stripe));
-        }
         for &stripe in &stripes {
             streams[stripe].seek_word(cx, arrival);
-            self.last_stripe = stripe;
+            (self.last_stripe, self.last_commit) = (stripe, arrival.number);
         }
-        self.queue.push_back(Flush { caller, needs, arrival, stripes });
+        let flush = Flush { caller, needs, arrival, stripes };
+        // An earlier flush may have taken the writes that this one was sent for.
+        let may_commit = self.queue.front().is_some_and(|it| it.arrival.number <= self.last_commit);
+        if flush.stripes.is_empty() && !flush.borrow_word(cx, streams) && may_commit {
+            streams[self.last_stripe].seek_word(cx, arrival);
+        }
+        self.queue.push_back(flush);
     }
 
-    pub fn answer_ready(&mut self, cx: &mut Context, retention: &Retention, streams: &[Stream]) {
+    pub fn answer_ready(
+        &mut self,
+        cx: &mut Context,
+        retention: &Retention,
+        streams: &mut [Stream],
+    ) {
         while let Some(flush) = self.queue.front()
             && retention.has_released(flush.needs)
         {
             let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.arrival.at));
             if !vouched {
-                return cx.rare.count(Rare::FlushDoubted);
+                cx.rare.count(Rare::FlushDoubted);
+                break;
             }
-            if !flush.stripes.iter().all(|&stripe| streams[stripe].has_word_for(flush.arrival)) {
-                return;
+            if !flush.has_word(streams) {
+                break;
             }
             flush.caller.answer(cx, Ok(Answer::Done));
             self.queue.pop_front();
         }
+        self.take_turns(cx, streams);
+    }
+
+    fn take_turns(&mut self, cx: &mut Context, streams: &mut [Stream]) {
+        if let Turn::UsedFor(number) = self.turn
+            && self.queue.front().is_none_or(|it| it.arrival.number > number)
+        {
+            cx.idle_checks.give_back(self.volume);
+            self.turn = Turn::None;
+        }
+        if matches!(self.turn, Turn::None) && self.needs_turn(streams) {
+            self.turn = Turn::Awaited;
+            if cx.idle_checks.try_take(cx.now, self.volume) {
+                self.use_turn(cx, streams);
+            }
+        }
+    }
+
+    fn needs_turn(&self, streams: &[Stream]) -> bool {
+        self.queue.front().is_some_and(|it| it.stripes.is_empty() && !it.has_word(streams))
+    }
+
+    /// One check serves all the flushes that are waiting. A write's report may have served them meanwhile.
+    pub fn use_turn(&mut self, cx: &mut Context, streams: &mut [Stream]) {
+        let Some(last) = self.queue.back().filter(|_| self.needs_turn(streams)) else {
+            self.turn = Turn::None;
+            return cx.idle_checks.give_back(self.volume);
+        };
+        self.turn = Turn::UsedFor(last.arrival.number);
+        streams[self.last_stripe].check(cx, last.arrival);
     }
 
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {

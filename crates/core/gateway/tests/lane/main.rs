@@ -5,6 +5,7 @@ mod failover;
 mod flushing;
 mod hosts;
 mod identity;
+mod idle_flushes;
 mod imports;
 mod layers;
 mod migrations;

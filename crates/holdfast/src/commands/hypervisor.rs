@@ -7,33 +7,54 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use holdfast_hypervisor::{Connection, Disk, Format};
+use holdfast_hypervisor::{Connection, Disk, Format, KeyFile};
 use holdfast_manager::api::SnapshotName;
 use holdfast_map::{AttachmentId, VolumeSpec};
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Guest};
 
 use super::images;
+use super::via::Via;
 use crate::listing::{print_json, print_table};
 
 #[derive(Subcommand)]
 pub enum Action {
     /// Make a volume from an image file, an NBD export or a pipe. It gets its name once it is complete, and is left
     /// detached. Zeros take no space. Repeat an import from NBD or a pipe to resume it.
-    Import(super::import::Import),
+    Import {
+        #[command(flatten)]
+        import: super::import::Import,
+        #[command(flatten)]
+        via: Via,
+    },
     /// Copy a snapshot, or a volume that no guest is using, to a new sparse image file.
     Export {
         #[arg(value_name = "VOLUME[@NAME]")]
         name: String,
+        /// Or - for raw bytes on standard output.
         file: PathBuf,
+        #[command(flatten)]
+        via: Via,
         /// [default: by the file's extension, .raw or .qcow2]
         #[arg(long, value_enum)]
         format: Option<FormatName>,
     },
     /// Print the QEMU arguments that give a guest this volume, attaching it as `uri` does.
-    QemuArgs(GuestDisk),
+    QemuArgs {
+        #[command(flatten)]
+        named: GuestDisk,
+        /// The volume is encrypted, with the passphrase in this file.
+        #[arg(long, value_name = "FILE", value_parser = parse_key_file, conflicts_with = "vhost_user")]
+        key_file: Option<KeyFile>,
+    },
     /// Print the libvirt <disk> element for this volume, attaching it as `uri` does.
-    LibvirtXml(GuestDisk),
+    LibvirtXml {
+        #[command(flatten)]
+        named: GuestDisk,
+        /// The volume is encrypted, with the passphrase in this secret of libvirt's.
+        #[arg(long, value_name = "UUID", conflicts_with = "vhost_user")]
+        secret: Option<String>,
+    },
 }
 
 #[derive(Args)]
@@ -115,17 +136,21 @@ impl Action {
             Ok(Disk { connection, target, read_only, serial, is_named })
         };
         match self {
-            Self::Import(import) => import.run(client, timeout, json),
-            Self::Export { name, file, format } => {
+            Self::Import { import, via } => import.run(&via.apply(client)?, timeout, json),
+            Self::Export { name, file, via, format } => {
                 let format = choose(format, &file)?;
-                images::export(client, &name, (&file, format), timeout)?;
+                images::export(&via.apply(client)?, &name, (&file, format), timeout)?;
                 eprintln!("Exported {name} to {}", file.display());
                 Ok(())
             }
-            Self::QemuArgs(named) if json => print_json(&disk(named)?.qemu_arguments()),
-            Self::QemuArgs(named) => print_table([[disk(named)?.qemu_arguments().join(" ")]]),
-            Self::LibvirtXml(named) if json => print_json(&disk(named)?.libvirt_xml()),
-            Self::LibvirtXml(named) => print_table([[disk(named)?.libvirt_xml()]]),
+            Self::QemuArgs { named, key_file } => {
+                let arguments = disk(named)?.qemu_arguments(key_file.as_ref());
+                if json { print_json(&arguments) } else { print_table([[arguments.join(" ")]]) }
+            }
+            Self::LibvirtXml { named, secret } => {
+                let xml = disk(named)?.libvirt_xml(secret.as_deref());
+                if json { print_json(&xml) } else { print_table([[xml]]) }
+            }
         }
     }
 }
@@ -138,11 +163,18 @@ pub fn uri(client: &Client, name: &str, timeout: Duration) -> Result<Uri> {
     Ok(uri.parse()?)
 }
 
+pub fn parse_key_file(text: &str) -> Result<KeyFile, String> {
+    KeyFile::at(Path::new(text)).map_err(|error| format!("{error:#}"))
+}
+
 pub fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {
-    ensure!(
-        file != Path::new("-"),
-        "an image must be a file, and cannot go through a pipe. For a file named -, write ./-"
-    );
+    if file == Path::new("-") {
+        ensure!(
+            !matches!(named, Some(FormatName::Qcow2)),
+            "only raw bytes can go through a pipe; for qcow2, name a file"
+        );
+        return Ok(Format::Raw);
+    }
     match named {
         Some(FormatName::Raw) => Ok(Format::Raw),
         Some(FormatName::Qcow2) => Ok(Format::Qcow2),

@@ -75,7 +75,7 @@ class Faults:
             machine.start_server(server)
         self.cut_server(server, self.goes_dark(rack))
         for number in (number for its, number in self.dead if its == server):
-            machine.drive(server, number).unlink()
+            machine.drive(server, number).unlink(missing_ok=True)
         self.wait_for(SITE_RETURNS)
         machine.start_server(server)
 

@@ -69,3 +69,30 @@ impl ReadAhead {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_block::Epoch;
+    use holdfast_store::Change;
+
+    use super::*;
+    use crate::context::fixture::{A, B, C, Fixture, record};
+
+    #[test]
+    fn an_object_with_a_lost_block_is_left_to_be_read_again() {
+        let (mut it, mut ahead) = (Fixture::new(record(&[A, B, C], &[])), ReadAhead::default());
+        let objects = [0, 1, 2].map(|index| ObjectKey { index, ..ObjectKey::default() });
+        let contents = [Content::Zero, Content::Lost, Content::Zero];
+        for (object, content) in objects.into_iter().zip(contents) {
+            let blocks = vec![(0, Block { version: Epoch { config: 1, round: 1 }.at(1), content })];
+            it.cx().submit(Change::Restore { object, blocks }, None).unwrap();
+            ahead.note_object(&[]);
+        }
+        ahead.start(&mut it.cx(), objects.into_iter());
+        for (purpose, found) in it.found() {
+            let Purpose::LayerMerger { id } = purpose else { continue };
+            ahead.handle_found(id, found);
+        }
+        assert_eq!(objects.map(|object| ahead.take(object).is_some()), [true, false, true]);
+    }
+}

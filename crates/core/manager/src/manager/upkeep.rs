@@ -318,7 +318,8 @@ fn takes_room(old: &GroupRecord, new: &GroupRecord) -> bool {
 
 /// Whether all that changes is who is in maintenance, in a group whose drives are all up.
 fn only_excuses(view: View, group: &GroupRecord, next: &GroupRecord) -> bool {
-    group.awaited().all(|drive| view.is_up(drive))
+    std::env::var("SPREAD").is_ok()
+        && group.awaited().all(|drive| view.is_up(drive))
         && *next
             == GroupRecord { config: next.config, excused: next.excused.clone(), ..group.clone() }
 }

@@ -23,8 +23,6 @@ struct Flush {
     arrival: Arrival,
     /// The positions of the streams that it needs fresh word on. If there are none, any one will do.
     stripes: SmallVec<[usize; 4]>,
-    /// Those that have not vouched for it at any time since it arrived.
-    unvouched: Vec<usize>,
 }
 
 impl Flush {
@@ -86,9 +84,7 @@ impl Flushes {
             streams[stripe].seek_word(cx, arrival);
             (self.last_stripe, self.last_commit) = (stripe, arrival.number);
         }
-        let unvouched =
-            (0..streams.len()).filter(|&it| !streams[it].vouches_for(cx, arrival.at)).collect();
-        let flush = Flush { caller, needs, arrival, stripes, unvouched };
+        let flush = Flush { caller, needs, arrival, stripes };
         // An earlier flush may have taken the writes that this one was sent for.
         let may_commit = self.queue.front().is_some_and(|it| it.arrival.number <= self.last_commit);
         if flush.stripes.is_empty() && !flush.borrow_word(cx, streams) && may_commit {
@@ -103,16 +99,10 @@ impl Flushes {
         retention: &Retention,
         streams: &mut [Stream],
     ) {
-        for Flush { unvouched, arrival, .. } in &mut self.queue {
-            unvouched.retain(|&it| !streams[it].vouches_for(cx, arrival.at));
-        }
         while let Some(flush) = self.queue.front()
             && retention.has_released(flush.needs)
         {
-            static ONCE: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("VOUCH_ONCE").is_ok());
-            let vouched = flush.unvouched.is_empty()
-                && (*ONCE || streams.iter().all(|stream| stream.vouches_for(cx, flush.arrival.at)));
+            let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.arrival.at));
             if !vouched {
                 cx.rare.count(Rare::FlushDoubted);
                 break;

@@ -164,8 +164,6 @@ impl Manager {
         // A change to any one group fails their whole swap. So those that have changed since the last
         // plan go after the others, or one that kept changing would hold up every rebuild.
         let (mut steady, mut changed) = (Vec::new(), Vec::new());
-        // Each change begins an epoch. Maintenance can wait, so a shard is given one of its changes at a time.
-        let (mut excusing, mut put_off) = (BTreeSet::new(), Vec::new());
         let last_plan = std::mem::take(&mut self.upkeep.growing);
         for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
             let Some(group) = self.map.groups.get(&id) else { continue };
@@ -174,13 +172,6 @@ impl Manager {
                     self.upkeep.growing.insert(id, group.config);
                     let has_changed = last_plan.get(&id).is_some_and(|&it| it != group.config);
                     if has_changed { &mut changed } else { &mut steady }.push(view.succeed(next));
-                }
-                Some(next)
-                    if only_excuses(view, group, &next)
-                        && !excusing
-                            .insert(self.map.drives.get(&group.primary).map(|it| it.shard)) =>
-                {
-                    put_off.push(id);
                 }
                 Some(next) => batch.push(self.map.put(Record::Group(view.succeed(next)))),
                 None => {}
@@ -194,7 +185,6 @@ impl Manager {
         }
         // If the swap fails, they do not wait for another report.
         self.upkeep.to_review.extend(self.upkeep.growing.keys());
-        self.upkeep.to_review.extend(put_off);
         // Failing those, any one of the others. It cannot be told which of them will change again.
         let lot = shuffle(now.0, 0) as usize % changed.len().max(1);
         let grown = match steady.is_empty() {
@@ -314,14 +304,6 @@ fn awaits_a_drive(view: View) -> bool {
 
 fn takes_room(old: &GroupRecord, new: &GroupRecord) -> bool {
     new.members.iter().any(|member| old.member(member.drive).is_none())
-}
-
-/// Whether all that changes is who is in maintenance, in a group whose drives are all up.
-fn only_excuses(view: View, group: &GroupRecord, next: &GroupRecord) -> bool {
-    std::env::var("SPREAD").is_ok()
-        && group.awaited().all(|drive| view.is_up(drive))
-        && *next
-            == GroupRecord { config: next.config, excused: next.excused.clone(), ..group.clone() }
 }
 
 /// All in one swap with a counter. Managers hear different reports and so plan different rebuilds and

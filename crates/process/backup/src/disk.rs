@@ -15,8 +15,8 @@ use crate::Piece;
 
 const BLOCK: usize = PREFERRED_BLOCK as usize;
 /// No request crosses a multiple of this.
-static REQUEST_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| kib("REQUEST_KIB", 256));
-static WINDOW_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| kib("WINDOW_KIB", 4096));
+const REQUEST_BYTES: u64 = 256 << 10;
+const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_REQUESTS: usize = 64;
 const STATUS_BYTES: u64 = 1 << 30;
 /// A changed run that is shorter is read without asking whether it was trimmed.
@@ -92,7 +92,7 @@ impl Pipeline {
 
     fn is_full(&self) -> bool {
         self.waiting.len() >= WINDOW_REQUESTS
-            || self.waiting.iter().map(|(it, _)| it.end - it.start).sum::<u64>() >= *WINDOW_BYTES
+            || self.waiting.iter().map(|(it, _)| it.end - it.start).sum::<u64>() >= WINDOW_BYTES
     }
 
     fn submit(&mut self, range: Range<u64>, command: Command) {
@@ -116,7 +116,7 @@ impl Pipeline {
 }
 
 fn take_request(rest: &mut Range<u64>) -> Option<Range<u64>> {
-    let end = rest.end.min((rest.start + 1).next_multiple_of(*REQUEST_BYTES));
+    let end = rest.end.min((rest.start + 1).next_multiple_of(REQUEST_BYTES));
     (!rest.is_empty()).then(|| std::mem::replace(&mut rest.start, end)..end)
 }
 
@@ -253,8 +253,4 @@ impl Iterator for Reader {
     fn next(&mut self) -> Option<Self::Item> {
         self.next_piece().transpose()
     }
-}
-
-fn kib(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap()) << 10
 }

@@ -9,8 +9,8 @@ use holdfast_map::AttachmentId;
 use super::jobs::{self, JobId};
 use super::{lookup, names, projects, trash};
 use crate::api::{
-    Error, ErrorKind, JobRequest, NewJob, ProjectRequest, Request, Response, SnapshotInfo,
-    TrashRequest, VolumeInfo,
+    Error, ErrorKind, JobRequest, NewClone, NewJob, NewVolume, ProjectRequest, Request, Response,
+    SnapshotInfo, TrashRequest, VolumeInfo,
 };
 use crate::mirror::{Mirror, VolumeRecord};
 
@@ -84,8 +84,28 @@ fn target(request: &mut Request) -> Result<(Target<'_>, Option<&mut Option<Strin
 /// Has the request name the credential's project. It needs no map, so it can come before all else.
 pub fn admit(project_id: &str, request: &mut Request) -> Result<(), Error> {
     let own = name_in(project_id);
+    check_new_name(own, request)?;
     let named = target(request)?.1.map(|field| field.get_or_insert_with(|| own.to_owned()));
     named.filter(|it| *it != own).map_or(Ok(()), |other| Err(projects::no_such(other)))
+}
+
+/// A name such as `acme--db` is kept for the project before its last `--`, whether or not that exists. So no
+/// other tenant can take it, or learn that it is taken.
+fn check_new_name(own: &str, request: &Request) -> Result<(), Error> {
+    let name = match request {
+        Request::Create(NewVolume { name, .. })
+        | Request::Clone { clone: NewClone { name, .. }, .. }
+        | Request::Rename { to: name, .. }
+        | Request::Job(JobRequest::Begin { job: NewJob::Rename { to: name, .. }, .. })
+        | Request::Trash(TrashRequest::Undelete { name: Some(name), .. }) => name,
+        _ => return Ok(()),
+    };
+    match names::without_import_mark(name).rsplit_once("--") {
+        Some((project, _)) if project != own => Err(ErrorKind::Forbidden.because(format!(
+            "{name:?} is kept for a project named {project:?}; use a name without `--`, or {own}--NAME"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn name_in(project_id: &str) -> &str {

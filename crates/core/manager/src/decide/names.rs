@@ -29,6 +29,10 @@ pub fn is_of_an_import(name: &str) -> bool {
     name.starts_with(IMPORTING)
 }
 
+pub fn without_import_mark(name: &str) -> &str {
+    name.strip_prefix(IMPORTING).and_then(|it| it.get(1..)).unwrap_or(name)
+}
+
 pub fn check_new(name: &str) -> Result<(), Error> {
     let is_sound = |rest| checks::check_name(rest, "volume").is_ok();
     if is_of_an_import(name) && name.len() <= LONGEST_NAME && is_sound(&name[1..]) {

@@ -239,3 +239,40 @@ fn a_new_volume_shows_no_guest_of_another_projects_that_had_its_name() {
     }
     assert_eq!(show(&mut world).deposed.len(), 1);
 }
+
+#[test]
+fn no_tenant_can_take_or_probe_a_name_with_anothers_prefix() {
+    let mut world = World::healthy(3, 3, 1);
+    let [acme, rival] = ["acme", "rival"].map(|it| project(&mut world, it, Quota::default()).id);
+    let id = world.volume(0, create_in("rival", "own")).id;
+    let mut answers = Vec::new();
+    for name in ["_importing.acme--db", "acme--db", "acme--other"] {
+        let to = || "acme--db".to_owned();
+        let tries = [
+            create_in("rival", "acme--db"),
+            create_in("rival", "_importing.acme--db"),
+            clone("own@a", "acme--db"),
+            Request::Rename { name: "own".into(), id, to: to() },
+            Request::Job(JobRequest::Begin {
+                volume: "own".into(),
+                job: NewJob::Rename { id, to: to() },
+            }),
+            Request::Trash(TrashRequest::Undelete { id: id.to_string(), name: Some(to()) }),
+        ];
+        answers.push(tries.map(|it| world.call_within(&rival, it).unwrap_err()));
+        world.call_within(&acme, create_in("acme", name)).unwrap();
+    }
+    assert!(
+        answers[0] == answers[2] && answers[0].iter().all(|it| it.kind == ErrorKind::Forbidden)
+    );
+}
+
+#[test]
+#[should_panic(expected = "already exists")]
+fn known_bug_two_projects_cannot_have_the_same_plain_name() {
+    let mut world = World::healthy(3, 3, 1);
+    for name in ["acme", "rival"] {
+        let id = project(&mut world, name, Quota::default()).id;
+        world.call_within(&id, create_in(name, "db")).unwrap();
+    }
+}

@@ -99,3 +99,10 @@ fn a_stream_restores_only_if_it_is_whole_and_in_order() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn golden_bytes_of_a_stream_restore() -> Result<()> {
+    let disk = receive(include_bytes!("../../../../../testing/golden/backup-1/stream"), None)?;
+    assert!(disk == [1, 0, 2, 0].map(|byte| [byte; BLOCK]).concat());
+    Ok(())
+}

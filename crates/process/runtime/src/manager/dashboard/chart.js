@@ -1,7 +1,7 @@
 // A line chart of the last few minutes.
 // Invariant: the scale starts at zero and holds every point, and a missing figure is a gap.
 
-const LEFT = 54, TOP = 8, BOTTOM = 18;
+const LEFT = 60, TOP = 8, BOTTOM = 18;
 const SHORTEST_SPAN_MS = 60_000;
 
 function shape(tag, attributes, text = "") {

@@ -24,6 +24,7 @@ export function wait(micros) {
 
 export function span(seconds) {
   if (seconds < 90) return `${count(seconds)} s`;
+  if (seconds >= 2 * 86_400) return `${trim(seconds / 86_400)} days`;
   return seconds < 5400 ? `${count(seconds / 60)} min` : `${trim(seconds / 3600)} h`;
 }
 

@@ -4,6 +4,7 @@
 
 use std::fmt::Display;
 
+use holdfast_block::VolumeId;
 use holdfast_map::{GatewayId, VolumeSpec};
 
 use super::Step;
@@ -62,6 +63,12 @@ pub fn check_room_for_a_layer(volume: &VolumeRecord) -> Result<(), Error> {
             volume.spec.name
         ))
     })
+}
+
+/// Not as "not found", which a caller might take to mean that the volume has been deleted.
+pub fn check_was_made(map: &Mirror, id: VolumeId) -> Result<(), Error> {
+    let known = deleted_already("a volume", id <= map.last_volume);
+    known.map(drop).map_err(|why| ErrorKind::Conflict.because(why.message))
 }
 
 /// Answers a delete of something that is not in the map. An old map that the drives have not yet

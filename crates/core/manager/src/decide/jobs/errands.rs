@@ -24,6 +24,7 @@ pub fn begin(
         NewJob::Delete { id, .. } | NewJob::Rename { id, .. } => id,
         _ => lookup::volume(map, name)?.spec.id,
     };
+    checks::check_was_made(map, id)?;
     let volume = map.volume_named(name).filter(|it| it.spec.id == id);
     let work = match job.clone() {
         NewJob::Flatten { gateway } => {

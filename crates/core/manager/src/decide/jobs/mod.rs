@@ -51,7 +51,7 @@ fn parse(id: &str) -> Result<JobId, Error> {
 
 fn find(map: &Mirror, id: &str) -> Result<JobId, Error> {
     let id = parse(id)?;
-    checks::deleted_already("a volume", id.volume() <= Some(map.last_volume)).and(Ok(id))
+    id.volume().map(|it| checks::check_was_made(map, it)).transpose().and(Ok(id))
 }
 
 pub fn no_such(id: &str) -> Error {

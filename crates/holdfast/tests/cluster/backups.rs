@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::process::Command;
 
 use anyhow::Result;
+use holdfast_campaign::guests::{Frontend, Image, Machine};
 use holdfast_campaign::shell::{self, Running};
 use holdfast_campaign::{Cluster, Spec, eventually};
 use serde_json::Value;
@@ -142,6 +143,37 @@ fn in_a_folder_they_restore_in_another_cluster() -> Result<()> {
 #[test]
 fn in_s3_they_restore_in_another_cluster() -> Result<()> {
     increments_under_load_restore_in_another_cluster(&Place::encrypted_s3()?)
+}
+
+#[test]
+fn postgresql_recovers_in_another_cluster_from_increments_in_s3_that_were_made_under_it()
+-> Result<()> {
+    let (cluster, place) = (Cluster::up(one_drive_each())?, Place::encrypted_s3()?);
+    let image = Image::beside(&cluster.spec().program)?;
+    let boot =
+        |cluster: &Cluster| Machine::boot(&image, cluster, &Frontend::Nbd.disk(cluster, "db")?);
+    cluster.volume("db", "--size 256M")?;
+    let mut guest = boot(&cluster)?;
+    guest.run("create_database; start_load 1 4 1")?;
+    let confirmed =
+        || Ok::<_, anyhow::Error>(fs::read_to_string(Machine::outbox(&cluster))?.lines().count());
+    for round in 0..4 {
+        let wanted = confirmed()? + 40;
+        eventually("PostgreSQL to commit", || Ok((confirmed()? >= wanted).then_some(())))?;
+        assert_eq!(place.run(&cluster, "create db")?["full"], round == 0);
+    }
+    guest.kill()?;
+    cluster.finish()?;
+
+    let fresh = Cluster::up(one_drive_each())?;
+    place.run(&fresh, "restore db db")?;
+    let mut guest = boot(&fresh)?;
+    guest.run("recover_database")?;
+    let transfers = guest.run("list_transfers")?.lines().count();
+    assert!(transfers >= 160, "only {transfers} transactions have come back");
+    guest.run("check_database")?;
+    guest.kill()?;
+    fresh.finish()
 }
 
 #[test]

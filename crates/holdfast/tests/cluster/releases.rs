@@ -189,6 +189,7 @@ impl Release {
     fn open(&self, name: &str) -> Result<Client> {
         let listed = json(&self.cluster, "volume list")?;
         let volume = listed.as_array().into_iter().flatten().find(|it| it["name"] == name);
+        assert!(volume.is_none_or(|it| it["project"] == "default"), "{volume:?}");
         match volume.and_then(|it| it["gateway"].as_str()) {
             Some(gateway) => open(&self.cluster, &format!("{name} --gateway {gateway}")),
             None => open(&self.cluster, name),

@@ -169,8 +169,10 @@ fn postgresql_recovers_in_another_cluster_from_increments_in_s3_that_were_made_u
     place.run(&fresh, "restore db db")?;
     let mut guest = boot(&fresh)?;
     guest.run("recover_database")?;
-    let transfers = guest.run("list_transfers")?.lines().count();
-    assert!(transfers >= 160, "only {transfers} transactions have come back");
+    let of_one_client = |line: &str| line.split_whitespace().nth(2)?.parse::<usize>().ok();
+    let transfers: usize = guest.run("list_transfers")?.lines().filter_map(of_one_client).sum();
+    // One line of the ledger is its heading.
+    assert!(transfers >= 4 * 40 - 1, "only {transfers} transactions have come back");
     guest.run("check_database")?;
     guest.kill()?;
     fresh.finish()

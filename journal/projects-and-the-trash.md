@@ -35,9 +35,9 @@ On a drive that never rests, all figures lag by up to a checkpoint, and not by s
 Its first run made 2,939 requests and reported 39 failures. 26 were for accepting a request without a token, although the certificate was still presented. 12 were for accepting an unknown header.
 One was the 503 that a delete gives for an id that the map has never had, which is deliberate. `scripts/check-api` excludes those three kinds, and also the check that every well-formed request succeeds.
 
-`scripts/check-api` still fails, so it is not in `scripts/test`. Of 3,885 cases as an administrator, two are real:
-`POST /v1/tokens` ignores a malformed `holdfast-seen` header, and a JSON array is accepted where an object is expected
-(`"limits": [null, null]`). Its second pass, as a project, has never run.
+Of 3,885 later cases as an administrator, two were real, and have been fixed:
+`POST /v1/tokens` ignored a malformed `holdfast-seen` header, and a JSON array was accepted where an object is expected
+(`"limits": [null, null]`). The check is now in `scripts/test`.
 
 ## An attempt to break it
 

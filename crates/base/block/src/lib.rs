@@ -8,6 +8,7 @@ mod ids;
 mod layers;
 mod object;
 mod padding;
+mod prefetch;
 mod time;
 mod version;
 mod volume_id;
@@ -18,10 +19,13 @@ pub use ids::{ClusterId, DriveId, GroupId, LayerId};
 pub use layers::Layers;
 pub use object::{BlockSet, Extent, ObjectKey};
 pub use padding::{Padding, Unmergeable};
+pub use prefetch::{prefetch, prefetch_front};
 pub use time::Time;
 pub use version::{Epoch, Version};
 pub use volume_id::VolumeId;
 
+/*T*/
+pub mod trial; /*E*/
 /// The unit of atomicity, checksumming and allocation.
 pub const BLOCK_BYTES: usize = 4096;
 /// Blocks in an object, the unit of striping.

@@ -64,6 +64,7 @@ impl Reactor {
     /// Blocks until something happens or `wake_at` has come, and perhaps not as long. Returns the
     /// time after the sockets were read.
     pub fn wait(&mut self, wake_at: Option<Time>) -> io::Result<Time> {
+        self.end_turn(now());
         if self.deadline(wake_at).is_some_and(|deadline| deadline <= now()) {
             self.collect_events()?;
         } else {
@@ -116,6 +117,11 @@ impl Reactor {
         }
         self.transport.advance(now());
         now()
+    }
+
+    /// For the turn that began at `now`.
+    pub(crate) fn end_turn(&mut self, now: Time) {
+        self.transport.sweep(now);
     }
 
     /// Whether anything but heartbeats, timers and managers has been heard since the last call.

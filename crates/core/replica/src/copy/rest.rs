@@ -20,7 +20,14 @@ pub struct Rest {
 
 impl Rest {
     pub fn is_due(&self, now: Time) -> bool {
-        !self.is_resting || now >= self.turn_at || self.quiet_at.is_some_and(|at| now >= at)
+        now >= self.ends_at()
+    }
+
+    pub fn ends_at(&self) -> Time {
+        match self.is_resting {
+            true => self.quiet_at.map_or(self.turn_at, |at| at.min(self.turn_at)),
+            false => Time(0),
+        }
     }
 
     pub fn note_state(&mut self, is_resting: bool) {

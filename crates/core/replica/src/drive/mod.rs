@@ -69,6 +69,8 @@ pub struct Drive {
     /// Requests that the drive has not finished, oldest first.
     in_flight: VecDeque<(u64, Time)>,
     logged: Activity,
+    /// It has nothing to do before this. Every way to change an open drive ends that.
+    idle_until: Option<Time>,
 }
 
 enum Stage {
@@ -104,6 +106,7 @@ impl Drive {
             alarm: None,
             in_flight: VecDeque::new(),
             logged: Activity::default(),
+            idle_until: None,
         }
     }
 
@@ -128,20 +131,43 @@ impl Drive {
     }
 
     pub fn open(&mut self) -> Option<&mut OpenDrive> {
+        self.idle_until = None;
         match &mut self.stage {
             Stage::Open(open) => Some(open),
             _ => None,
         }
     }
 
-    pub fn store(&self) -> Option<&Store> {
+    pub fn as_open(&self) -> Option<&OpenDrive> {
         match &self.stage {
-            Stage::Open(open) => Some(open.store()),
+            Stage::Open(open) => Some(open),
             _ => None,
         }
     }
 
+    pub fn store(&self) -> Option<&Store> {
+        self.as_open().map(OpenDrive::store)
+    }
+
+    pub fn is_idle(&self, now: Time) -> bool {
+        /*T*/
+        if holdfast_block::trial::on(1) {
+            return false;
+        } /*E*/
+        self.idle_until.is_some_and(|until| now < until)
+    }
+
+    /// It has done all that it can, so its neighbours' turns may pass it over.
+    pub fn fall_idle(&mut self, now: Time) {
+        if self.as_open().is_some() {
+            self.idle_until = self.wake_at(now);
+        }
+    }
+
     pub fn wake_at(&self, now: Time) -> Option<Time> {
+        if self.is_idle(now) {
+            return self.idle_until;
+        }
         let for_stage = match &self.stage {
             Stage::Arriving(it) => it.wake_at(),
             Stage::Recovering(_, it) => it.is_computing().then(|| now + LOOK_AT_RECOVERY_EVERY),
@@ -166,6 +192,7 @@ impl Drive {
     }
 
     pub fn handle_completion(&mut self, now: Time, completion: Completion) {
+        self.idle_until = None;
         if let Some(at) = self.in_flight.iter().position(|&(tag, _)| tag == completion.tag) {
             self.in_flight.remove(at);
         }

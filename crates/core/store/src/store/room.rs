@@ -24,6 +24,8 @@ pub struct Room {
     parts: i64,
     parts_per_byte: i64,
     used: u64,
+    /// The layout's, which takes several divisions to work out.
+    pub capacity: u64,
     /// Rows that were removed count until a durable checkpoint has passed, as they would in a replay.
     pub volumes_left: u64,
 }
@@ -39,6 +41,7 @@ impl Room {
             parts: ((without_data as f64 - for_others) * PARTS as f64) as i64,
             parts_per_byte: (layout.index_blocks(1) * PARTS as f64).ceil() as i64,
             used: (layout.data.end - layout.data.start).saturating_sub(without_data),
+            capacity: layout.capacity(),
             volumes_left: layout.max_metadata.saturating_sub(state.index.volumes.count()),
         }
     }
@@ -62,7 +65,7 @@ impl Room {
     /// Whether writers may soon wait for the space that overwritten blocks still take.
     pub fn is_short(&self, state: &State) -> bool {
         // Callers promise room to their writers in advance, so they run short well above zero.
-        let low_water = (state.superblock.layout.capacity() / 32).clamp(96, 112 << 10);
+        let low_water = (self.capacity / 32).clamp(96, 112 << 10);
         let until_reclaimed = state.index.active.weight * 3 / 2;
         self.parts < self.parts_for_lone_blocks(low_water + until_reclaimed)
     }

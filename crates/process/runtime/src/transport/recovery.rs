@@ -83,7 +83,9 @@ impl Transport {
         self.sweep_at = Some(self.sweep_at.map_or(due, |at| at.min(due)));
     }
 
-    pub(super) fn sweep(&mut self, now: Time) {
+    /// Call it at the end of a turn. Its calls then keep no message waiting, and the turn's own packets have
+    /// carried what acknowledgements they can.
+    pub fn sweep(&mut self, now: Time) {
         if self.sweep_at.take_if(|at| *at <= now).is_none() {
             return;
         }

@@ -105,6 +105,8 @@ impl<L: EventLoop> Worker<L> {
 
     pub fn run(mut self) -> io::Result<Infallible> {
         let mut yield_at = Time(0);
+        /*T*/
+        holdfast_block::trial::enrol(); /*E*/
         loop {
             self.exchange_loops()?;
             let now = now();
@@ -217,6 +219,7 @@ impl<L: EventLoop> Worker<L> {
             return Ok(());
         };
         let reactor = slot.event_loop.reactor();
+        reactor.end_turn(heard_at);
         if reactor.take_sign_of_load() || has_work {
             self.seat.end_wait(began);
         }
@@ -224,6 +227,16 @@ impl<L: EventLoop> Worker<L> {
         (slot.outlook, slot.turn_began) = (outlook, began);
         let ended = now();
         slot.busy += ended - began;
+        /*T*/
+        let took = (ended - began).as_nanos() as u64;
+        use holdfast_block::trial::add;
+        add(0, took);
+        add(1, 1);
+        for (i, least) in [(8, 100), (9, 250), (10, 1000)] {
+            if took > least * 1000 {
+                add(i, took)
+            }
+        } /*E*/
         if ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);

@@ -105,6 +105,12 @@ impl Sequencer {
         }
     }
 
+    pub fn prefetch(&self) {
+        holdfast_block::prefetch(&self.followers[..]);
+        holdfast_block::prefetch_front(&self.in_flight);
+        self.stopwatch.prefetch();
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.manager_lease.is_some()
     }

@@ -59,6 +59,10 @@ impl Latecomer {
 }
 
 impl Stopwatch {
+    pub fn prefetch(&self) {
+        holdfast_block::prefetch_front(&self.running);
+    }
+
     /// For the next operation.
     pub fn start(&mut self, sent: Time, blocks: u32, copies: usize) {
         self.running.push_back(Timed { sent, blocks, copies_left: copies, last_durable: None });

@@ -5,12 +5,13 @@
 mod admission;
 mod opening;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use holdfast_block::{Block, Epoch, LayerId, Version, VolumeId};
 use holdfast_map::{LaneId, SavedReceipt, Scope, Stripe};
 use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::{Closure, ParentRelation, Progress, Reply, StreamId, Write};
+use rustc_hash::FxHashMap;
 
 use self::admission::is_sealed;
 pub use self::opening::Opening;
@@ -24,7 +25,7 @@ use crate::context::{Context, Rare};
 
 #[derive(Default)]
 pub struct Streams {
-    streams: BTreeMap<VolumeId, Stream>,
+    streams: FxHashMap<VolumeId, Box<Stream>>,
     /// Volumes whose stream waits for its fence.
     fencing: Vec<VolumeId>,
     /// Volumes with queued writes, served one write each in turn.
@@ -127,9 +128,9 @@ impl Stream {
 impl Streams {
     /// The stream, if it is open.
     pub fn get(&mut self, id: StreamId) -> Option<&mut Stream> {
-        self.streams
-            .get_mut(&id.volume)
-            .filter(|stream| stream.id == id && stream.state == State::Open)
+        let stream = &mut **self.streams.get_mut(&id.volume)?;
+        holdfast_block::prefetch(stream);
+        (stream.id == id && stream.state == State::Open).then_some(stream)
     }
 
     /// The stream that a request belongs to. If there is none, the sender is told.
@@ -186,7 +187,7 @@ impl Streams {
             write_blocks: 0,
             read_blocks: 0,
         };
-        if let Some(mut old) = self.streams.insert(id.volume, stream)
+        if let Some(mut old) = self.streams.insert(id.volume, Box::new(stream))
             && old.id.claim < id.claim
         {
             old.close(cx, Closure::Fenced);
@@ -206,6 +207,7 @@ impl Streams {
         mut write: Write,
     ) -> Option<GuestRead> {
         let stream = self.addressed(cx, lane, id, write.epoch)?;
+        holdfast_block::prefetch_front(&stream.queue);
         if write.number <= stream.received {
             return None;
         }
@@ -247,7 +249,9 @@ impl Streams {
         top_layer: Option<LayerId>,
     ) -> bool {
         self.turns.iter().any(|volume| {
-            let Some(Stream { beneath, survey, .. }) = self.streams.get_mut(volume) else {
+            let Some(Stream { beneath, survey, .. }) =
+                self.streams.get_mut(volume).map(Box::as_mut)
+            else {
                 return false;
             };
             beneath.as_mut().is_some_and(|it| it.handle_answer(id, top_layer))
@@ -340,7 +344,7 @@ impl Streams {
 
     fn note_progress(&mut self, volume: VolumeId, serial: u64) -> Option<&mut Stream> {
         let is_same = |stream: &&mut Stream| stream.serial == serial && stream.state == State::Open;
-        let stream = self.streams.get_mut(&volume).filter(is_same)?;
+        let stream = self.streams.get_mut(&volume).map(Box::as_mut).filter(is_same)?;
         if !self.to_report.contains(&volume) {
             self.to_report.push(volume);
         }

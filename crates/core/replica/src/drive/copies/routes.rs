@@ -12,7 +12,7 @@ use holdfast_block::{DriveId, GroupId, Version};
 use holdfast_map::{GroupRecord, Route};
 use holdfast_store::{Change, Entry, Refusal};
 
-use super::Copies;
+use super::{Copies, Held};
 use crate::context::{Context, Local, Peer, Rare, Shared};
 use crate::copy::metadata::HardState;
 use crate::copy::{Roles, saved_routes};
@@ -29,7 +29,7 @@ pub enum Learned {
 impl Copies {
     /// Makes up for any earlier refusal to save one.
     pub fn save_routes(&mut self) -> Result<(), Refusal> {
-        let mut routes = self.copies.values().map(|(route, _)| route);
+        let mut routes = self.copies.values().map(|held| &held.copy.0);
         routes.try_for_each(|route| saved_routes::save(&mut self.local.store, route))
     }
 
@@ -40,8 +40,10 @@ impl Copies {
         let is_idle = |it: &GroupRecord| {
             it.member(*id).is_none() && !it.awaits(*id) && !store.has_group(it.id)
         };
-        let idle = self.copies.extract_if(.., |_, (route, _)| is_idle(&route.record));
-        for (group, (route, mut roles)) in idle.collect::<Vec<_>>() {
+        let idle = self.copies.extract_if(.., |_, held| is_idle(&held.copy.0.record));
+        for (group, (route, mut roles)) in
+            idle.map(|(group, held)| (group, *held.copy)).collect::<Vec<_>>()
+        {
             roles.leave_role(&mut Context { shared, local: &mut self.local, route: &route });
             self.note_change(shared, group);
         }
@@ -144,7 +146,7 @@ impl Copies {
 
     fn adopt(&mut self, shared: &mut Shared, route: &Route) {
         let (group, me) = (route.record.id, self.local.id);
-        let old = self.copies.remove(&group);
+        let old = self.take(group);
         let is_newer = old.as_ref().is_none_or(|(old, _)| old.freshness() < route.freshness());
         assert!(is_newer, "a copy's route only moves forward");
         if old.as_ref().is_some_and(|(old, _)| is_dropped(me, &old.record, &route.record)) {
@@ -164,13 +166,13 @@ impl Copies {
             roles.leave_role(cx);
             roles.take_role(cx);
         }
-        self.copies.insert(group, (route.clone(), roles));
+        self.copies.insert(group, Held::new(route.clone(), roles));
         self.note_change(shared, group);
     }
 
     fn leave_alone(&mut self, shared: &mut Shared, route: &Route) {
         let (group, drive) = (route.record.id, self.local.id);
-        if let Some((_, mut roles)) = self.copies.remove(&group) {
+        if let Some((_, mut roles)) = self.take(group) {
             roles.leave_role(&mut Context { shared, local: &mut self.local, route });
         }
         if !self.left_alone.contains_key(&group) {
@@ -199,7 +201,7 @@ impl Copies {
     fn let_go(&mut self, shared: &mut Shared, route: &Route) -> Learned {
         let group = route.record.id;
         assert!(!route.record.lists(self.local.id), "a member never erases its copy");
-        if let Some((_, mut roles)) = self.copies.remove(&group) {
+        if let Some((_, mut roles)) = self.take(group) {
             roles.leave_role(&mut Context { shared, local: &mut self.local, route });
         }
         if !self.local.store.has_group(group) {
@@ -247,7 +249,7 @@ impl Copies {
         let me = self.local.id;
         let takes_writes = |it: &GroupRecord| it.member(me).is_some() || it.is_witness(me);
         self.local.reservations.groups =
-            self.copies.values().filter(|(route, _)| takes_writes(&route.record)).count();
+            self.iter().filter(|(route, _)| takes_writes(&route.record)).count();
         shared.links.are_outdated = true;
         shared.post.has_news = true;
     }

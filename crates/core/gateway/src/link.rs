@@ -30,7 +30,7 @@ pub struct Link {
     /// While it is down, streams wait and only pings are sent.
     down_since: Option<Time>,
     /// The latest time that it has vouched for.
-    vouched: Option<Time>,
+    pub vouched: Option<Time>,
     /// Since when its liveness proofs have been due for renewal as they arrived.
     stale_since: Option<Time>,
     /// Until when flushes are expected, so that liveness proofs are fetched before they are needed.

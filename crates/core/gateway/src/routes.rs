@@ -223,6 +223,11 @@ impl Routes {
             .is_some_and(|link| link.was_alive((now, at), volume, timing, outbox, timers))
     }
 
+    /// The latest time that the shard has vouched for.
+    pub fn vouched(&self, shard: ShardId) -> Option<Time> {
+        self.links.get(&shard)?.vouched
+    }
+
     pub fn hear(&mut self, now: Time, shard: ShardId) {
         self.silences.hear(shard.server);
         self.links.entry(shard).and_modify(|link| link.heard = now);

@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+use super::stripes::Stripes;
 use crate::context::{Context, Rare};
 use crate::retention::{Mark, Retention};
-use crate::stream::{Arrival, Caller, Stream};
+use crate::stream::{Arrival, Caller};
 use crate::{Answer, Error};
 
 /// What a waiting flush is charged.
@@ -39,7 +40,7 @@ impl Flushes {
         cx: &mut Context,
         caller: Caller,
         retention: &Retention,
-        streams: &mut [Stream],
+        streams: &mut Stripes,
     ) {
         let needs = retention.mark();
         assert!(
@@ -48,11 +49,12 @@ impl Flushes {
         );
         let is_relayed = matches!(caller, Caller::Visitor(_));
         let arrival = Arrival { number: cx.next_number(), at: cx.now, is_relayed };
-        let mut stripes: SmallVec<[usize; 4]> =
-            (0..streams.len()).filter(|&stripe| streams[stripe].take_written()).collect();
+        let mut stripes = streams.take_written();
         // An export has no groups, and nothing to save.
         if stripes.is_empty() && !streams.is_empty() {
-            let with_word = streams.iter_mut().position(|it| it.borrow_word(cx, arrival));
+            let with_word = streams
+                .borrow_word(cx, arrival)
+                .or_else(|| streams.favourite().filter(|_| !holdfast_block::trial::on(8)));
             stripes.push(with_word.unwrap_or(self.last_stripe));
         }
         for &stripe in &stripes {
@@ -62,11 +64,11 @@ impl Flushes {
         self.queue.push_back(Flush { caller, needs, arrival, stripes });
     }
 
-    pub fn answer_ready(&mut self, cx: &mut Context, retention: &Retention, streams: &[Stream]) {
+    pub fn answer_ready(&mut self, cx: &mut Context, retention: &Retention, streams: &mut Stripes) {
         while let Some(flush) = self.queue.front()
             && retention.has_released(flush.needs)
         {
-            let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.arrival.at));
+            let vouched = streams.all_vouch_for(cx, flush.arrival.at);
             if !vouched {
                 return cx.rare.count(Rare::FlushDoubted);
             }

@@ -17,6 +17,8 @@ use crate::pages::Table;
 #[derive(Default)]
 struct Group {
     head: Version,
+    /// Its head is among the changed rows already.
+    has_new_head: bool,
     values: BTreeMap<u64, Bytes>,
 }
 
@@ -87,8 +89,14 @@ impl Metadata {
     }
 
     pub fn set_head(&mut self, group: GroupId, head: Version) {
-        self.changed.insert((group, Name::Head));
-        self.edit(group, |group| group.head = head);
+        let mut is_listed = false;
+        self.edit(group, |group| {
+            group.head = head;
+            is_listed = std::mem::replace(&mut group.has_new_head, true);
+        });
+        if !is_listed {
+            self.changed.insert((group, Name::Head));
+        }
     }
 
     pub fn set(&mut self, group: GroupId, name: u64, value: Option<&[u8]>) {
@@ -117,6 +125,7 @@ impl Metadata {
         }
         self.changed.extend(self.tail_rows.drain(..).chain(parts.keys().copied()));
         self.tail_rows.extend(parts.keys());
+        self.groups.values_mut().for_each(|group| group.has_new_head = false);
         let changed = std::mem::take(&mut self.changed).into_iter();
         let row = |key @ (group, name): MetadataKey| match name {
             Name::Value(name) => self.value(group, name).map(|value| MetadataRow::new(key, value)),

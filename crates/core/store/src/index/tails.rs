@@ -4,9 +4,10 @@
 //! settled. So the blocks beneath it keep their data. Each of its own data blocks is held, and is named
 //! by the journal or by what the last checkpoint has saved of the tail.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use holdfast_block::{BlockSet, GroupId, ObjectKey, Version, VolumeId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Overlay;
@@ -16,6 +17,9 @@ use crate::disk::{self, entry};
 
 /// Of one group. It is several times what a caller has in flight, and every read looks through them.
 const MOST_CHANGES: usize = 4096;
+
+/// The room that an empty tail keeps.
+const KEPT_CHANGES: usize = 4;
 
 /// One change to one object.
 pub struct Pending {
@@ -42,15 +46,22 @@ struct Header {
 
 #[derive(Default)]
 pub struct Tails {
-    /// Oldest first. None is empty.
-    groups: BTreeMap<GroupId, VecDeque<Pending>>,
-    /// How many changes have joined a tail, and what that count was after each tail's last.
+    /// Nearly every write settles the one before it, so an empty tail keeps its memory until the next cut.
+    groups: FxHashMap<GroupId, Tail>,
+    /// How many changes have joined a tail.
     joined: u64,
-    last_joined: BTreeMap<GroupId, u64>,
     /// Those that a recovery may find in some tail, even if the change has since been taken back.
     prefixes: BTreeSet<Prefix>,
     /// Both copies of the newest checkpoint's spill.
     pub spill_blocks: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Tail {
+    /// Oldest first.
+    changes: VecDeque<Pending>,
+    /// What [`Tails::joined`] was after the last of them.
+    last_joined: u64,
 }
 
 impl Pending {
@@ -85,13 +96,17 @@ impl Pending {
 }
 
 impl Tails {
+    /// Those that have a tail, ascending.
     pub fn groups(&self) -> Vec<GroupId> {
-        self.groups.keys().copied().collect()
+        let with_tail = self.groups.iter().filter(|(_, tail)| !tail.changes.is_empty());
+        let mut groups = Vec::from_iter(with_tail.map(|(&group, _)| group));
+        groups.sort_unstable();
+        groups
     }
 
     /// Oldest first.
     pub fn of(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Pending> {
-        self.groups.get(&group).into_iter().flatten()
+        self.groups.get(&group).into_iter().flat_map(|tail| &tail.changes)
     }
 
     pub fn may_name(&self, prefix: Prefix) -> bool {
@@ -101,7 +116,8 @@ impl Tails {
     /// The tails as a checkpoint saves them: those that fit into `rows`, and those that it must spill.
     pub fn cut(&mut self, mut rows: u64) -> [Vec<(GroupId, Vec<u8>)>; 2] {
         self.prefixes = self.all().map(|change| change.object.prefix).collect();
-        let tails = self.groups.keys().map(|&group| (group, self.encode(group)));
+        self.groups.retain(|_, tail| !tail.changes.is_empty());
+        let tails = self.groups().into_iter().map(|group| (group, self.encode(group)));
         let (in_rows, spilled) = tails.partition(|(_, bytes)| {
             let left = rows.checked_sub(bytes.len().div_ceil(MAX_METADATA_BYTES) as u64);
             rows = left.unwrap_or(rows);
@@ -112,11 +128,11 @@ impl Tails {
 
     /// Whether the spill holds nothing that is still wanted.
     pub fn has_outlived_its_spill(&self) -> bool {
-        self.groups.is_empty() && !self.spill_blocks.is_empty()
+        !self.spill_blocks.is_empty() && self.all().next().is_none()
     }
 
     fn all(&self) -> impl Iterator<Item = &Pending> {
-        self.groups.values().flatten()
+        self.groups.values().flat_map(|tail| &tail.changes)
     }
 
     pub fn growth_bytes(&self) -> u64 {
@@ -125,14 +141,16 @@ impl Tails {
 
     pub fn push(&mut self, group: GroupId, change: Pending) {
         self.prefixes.insert(change.object.prefix);
-        self.groups.entry(group).or_default().push_back(change);
         self.joined += 1;
-        self.last_joined.insert(group, self.joined);
+        let tail = self.groups.entry(group).or_default();
+        tail.changes.push_back(change);
+        tail.last_joined = self.joined;
     }
 
     /// A number that is greater for a tail that has grown more lately, and 0 if there is no tail.
     pub fn latest_growth(&self) -> u64 {
-        self.last_joined.values().copied().max().unwrap_or(0)
+        let tails = self.groups.values().filter(|tail| !tail.changes.is_empty());
+        tails.map(|tail| tail.last_joined).max().unwrap_or(0)
     }
 
     pub fn can_settle(&self, group: GroupId, through: Version) -> bool {
@@ -229,10 +247,9 @@ impl Tails {
 
     fn edit(&mut self, group: GroupId, change: impl FnOnce(&mut VecDeque<Pending>)) {
         if let Some(tail) = self.groups.get_mut(&group) {
-            change(tail);
-            if tail.is_empty() {
-                self.groups.remove(&group);
-                self.last_joined.remove(&group);
+            change(&mut tail.changes);
+            if tail.changes.is_empty() {
+                tail.changes.shrink_to(KEPT_CHANGES);
             }
         }
     }

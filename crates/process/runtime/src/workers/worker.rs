@@ -111,14 +111,16 @@ impl<L: EventLoop> Worker<L> {
             self.exchange_loops()?;
             let now = now();
             let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
-            if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
+/*T*/let may_spin = may_spin && !holdfast_block::trial::on(2);/*E*/
+ if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
                 self.sleep(now)?;
             } else if self.look_at_all(now)? {
                 // The kernel often puts a thread that we have just woken on our own core.
                 yield_at = now;
-            } else if now >= yield_at {
+            } else if /*T*/{ (0..holdfast_block::trial::get(12)).for_each(|_| std::hint::spin_loop()); true } &&/*E*/ now >= yield_at {
                 thread::yield_now();
-                yield_at = now + YIELD_EVERY;
+                yield_at = now + YIELD_EVERY; /*T*/
+                yield_at = yield_at + YIELD_EVERY * 20 * holdfast_block::trial::get(11) as u32; /*E*/
             }
         }
     }

@@ -5,7 +5,5 @@
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> std::process::ExitCode {
-    /*T*/
-    holdfast_block::trial::start(); /*E*/
     holdfast::main()
 }

@@ -24,8 +24,6 @@ pub use time::Time;
 pub use version::{Epoch, Version};
 pub use volume_id::VolumeId;
 
-/*T*/
-pub mod trial; /*E*/
 /// The unit of atomicity, checksumming and allocation.
 pub const BLOCK_BYTES: usize = 4096;
 /// Blocks in an object, the unit of striping.

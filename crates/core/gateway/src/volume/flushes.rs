@@ -30,8 +30,6 @@ struct Flush {
 #[derive(Default)]
 pub struct Flushes {
     queue: VecDeque<Flush>,
-    /// Where the last flush turned. A clean one that finds no word does the same, so that they can share a check.
-    last_stripe: usize,
 }
 
 impl Flushes {
@@ -51,15 +49,11 @@ impl Flushes {
         let arrival = Arrival { number: cx.next_number(), at: cx.now, is_relayed };
         let mut stripes = streams.take_written();
         // An export has no groups, and nothing to save.
-        if stripes.is_empty() && !streams.is_empty() {
-            let with_word = streams
-                .borrow_word(cx, arrival)
-                .or_else(|| streams.favourite().filter(|_| !holdfast_block::trial::on(8)));
-            stripes.push(with_word.unwrap_or(self.last_stripe));
+        if stripes.is_empty() {
+            stripes.extend(streams.borrow_word(cx, arrival).or_else(|| streams.favourite()));
         }
         for &stripe in &stripes {
             streams[stripe].seek_word(cx, arrival);
-            self.last_stripe = stripe;
         }
         self.queue.push_back(Flush { caller, needs, arrival, stripes });
     }

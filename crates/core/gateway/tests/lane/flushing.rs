@@ -225,8 +225,9 @@ fn a_flush_stalls_on_a_lost_link_an_ended_stream_or_an_unanswered_request() {
             rig.pass(50);
         },
     ];
-    for trouble in troubles {
+    for (trouble, earlier_flushes) in troubles.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         let mut rig = Rig::new();
+        (0..earlier_flushes).for_each(|_| assert_eq!(rig.ask(Request::Flush), DONE));
         rig.groups[1].frozen = true;
         trouble(&mut rig);
         rig.settle();

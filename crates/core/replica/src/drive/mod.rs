@@ -150,10 +150,6 @@ impl Drive {
     }
 
     pub fn is_idle(&self, now: Time) -> bool {
-        /*T*/
-        if holdfast_block::trial::on(1) {
-            return false;
-        } /*E*/
         self.idle_until.is_some_and(|until| now < until)
     }
 

@@ -5,7 +5,7 @@ use holdfast_map::{
 use holdfast_wire::Message;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::{Body, Fence, Holder, Lineage, Order, ReplicaInfo};
-use holdfast_wire::stream::{Read, StreamId};
+use holdfast_wire::stream::{Read, Request, StreamId};
 
 use super::peering::Activated;
 use super::*;

@@ -149,8 +149,9 @@ impl Drive {
         self.as_open().map(OpenDrive::store)
     }
 
+    /// Only the arrival of its twin can change it from outside.
     pub fn is_idle(&self, now: Time) -> bool {
-        self.idle_until.is_some_and(|until| now < until)
+        self.idle_until.is_some_and(|until| now < until) && self.claimant.refusal().is_none()
     }
 
     /// It has done all that it can, so its neighbours' turns may pass it over.

@@ -49,9 +49,9 @@ impl Stripes {
         stirred.filter(|&it| self.streams[it].take_written()).collect()
     }
 
-    /// Finds one that has word for a flush, or can borrow it from the lane's other volumes.
-    pub fn borrow_word(&mut self, cx: &mut Context, flush: Arrival) -> Option<usize> {
-        (0..self.len()).find(|&stripe| {
+    /// Whether one has word for a flush, or can borrow it from the lane's other volumes.
+    pub fn borrow_word(&mut self, cx: &mut Context, flush: Arrival) -> bool {
+        (0..self.len()).any(|stripe| {
             let may_have = self.summaries[stripe].quiet.is_none_or(|quiet| {
                 let word = cx.routes.group(quiet.group).word_in(quiet.epoch);
                 word.is_some_and(|as_of| flush.closely_follows(as_of))
@@ -62,8 +62,16 @@ impl Stripes {
 
     /// The one to check when any will do. A lane's volumes all prefer the same shards, whose word of their
     /// followers then serves many checks. Other lanes prefer others.
-    pub fn favourite(&self) -> Option<usize> {
-        (0..self.len()).min_by_key(|&stripe| self.summaries[stripe].rank)
+    pub fn favourite(&mut self) -> &mut Stream {
+        let first = (0..self.len()).min_by_key(|&stripe| self.summaries[stripe].rank);
+        &mut self[first.expect("an export needs no check")]
+    }
+
+    pub fn any_has_word_for(&self, flush: Arrival) -> bool {
+        self.streams.iter().zip(&self.summaries).any(|(stream, summary)| match summary.quiet {
+            Some(quiet) => quiet.heard.is_fresh_for(flush),
+            None => stream.has_word_for(flush),
+        })
     }
 
     /// See [`Stream::vouches_for`].

@@ -416,12 +416,12 @@ fn a_relayed_flush_goes_by_no_report_that_may_have_lain_in_a_socket() {
     let mut rig = Rig::new();
     hear_migration(&mut rig);
     rig.begin(write(0, 1));
-    rig.groups[0].is_alone = true;
+    rig.groups.iter_mut().for_each(|it| it.is_alone = true);
     let id = question_id(1);
     relay_from(&mut rig, THERE, id, Body::Question(Question::Flush));
     rig.save();
     assert!(rig.relayed.is_empty());
-    rig.groups[0].is_alone = false;
+    rig.groups.iter_mut().for_each(|it| it.is_alone = false);
     rig.pass(5000);
     assert_eq!(rig.relayed.len(), 1);
 }

@@ -75,7 +75,7 @@ impl Connection {
             },
             Self::VhostUser(client) => match client.next_completion()? {
                 Some((cookie, Outcome::Done)) => Some((cookie, Answer::Done)),
-                Some((cookie, Outcome::Data(data))) => Some((cookie, Answer::Data(data))),
+                Some((cookie, Outcome::Data(data))) => Some((cookie, Answer::Data(data.joined()))),
                 Some((_, Outcome::Failed | Outcome::Unsupported)) => return Err(Problem::Failed),
                 None => None,
             },

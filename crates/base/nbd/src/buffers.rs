@@ -10,6 +10,8 @@ use std::os::fd::BorrowedFd;
 use bytes::{Buf, Bytes, BytesMut};
 use rustix::net::{RecvFlags, recv};
 
+use crate::protocol::REQUEST_HEADER_BYTES;
+
 /// Small messages share one allocation, so a payload that is kept pins at most this much besides
 /// itself.
 const INBOX_BYTES: usize = 120 << 10;
@@ -51,7 +53,9 @@ impl Inbox {
     fn make_room(&mut self) {
         let needed = self.wanted.max(self.filled + 1);
         if self.buffer.capacity() < needed {
-            let mut fresh = BytesMut::with_capacity(needed.max(INBOX_BYTES));
+            // With the next header, each of a run of large messages goes straight to its own buffer.
+            let mut fresh =
+                BytesMut::with_capacity((needed + REQUEST_HEADER_BYTES).max(INBOX_BYTES));
             fresh.extend_from_slice(&self.buffer[..self.filled]);
             self.buffer = fresh;
         } else if self.filled == 0 {

@@ -2,9 +2,12 @@
 //!
 //! Invariant: offsets and lengths count bytes. Nothing here is checked against a disk.
 
+mod data;
+
 use std::ops::Range;
 
 use bytes::Bytes;
+pub use data::Data;
 use holdfast_block::LayerId;
 
 /// Offsets and lengths are multiples of this.

@@ -5,7 +5,7 @@
 
 use std::mem::offset_of;
 
-use bytes::Bytes;
+use holdfast_request::Data;
 pub use holdfast_request::SECTOR_BYTES;
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
@@ -38,7 +38,7 @@ pub struct Disk {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Done,
-    Data(Bytes),
+    Data(Data),
     Failed,
     Unsupported,
 }
@@ -148,7 +148,7 @@ impl Disk {
             }
             (VIRTIO_BLK_T_GET_ID, _, _) => {
                 let padded = self.serial.bytes().chain(std::iter::repeat(0));
-                Err(Outcome::Data(padded.take(VIRTIO_BLK_ID_BYTES as usize).collect()))
+                Err(Outcome::Data(Vec::from_iter(padded.take(VIRTIO_BLK_ID_BYTES as usize)).into()))
             }
             (VIRTIO_BLK_T_IN | VIRTIO_BLK_T_OUT, _, _)
             | (VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES, _, _) => Err(Outcome::Failed),

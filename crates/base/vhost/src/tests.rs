@@ -144,7 +144,8 @@ fn commands_arrive_as_private_copies_and_bad_ones_fail_alone() {
     let (tags, commands) = rig.take_all();
     rig.client.driver.write(slot_address(0) + DATA, b"changed in flight");
     assert_eq!(commands, good);
-    let data = Outcome::Data(Bytes::from(vec![9; 512]));
+    let parts = [(9, 1), (8, 500), (7, 11)].map(|(byte, length)| Bytes::from(vec![byte; length]));
+    let data = Outcome::Data(parts.into_iter().collect());
     rig.device.finish(tags[1], &data).unwrap();
     assert_eq!(rig.answers(), [(4, Outcome::Failed), (5, Outcome::Failed), (1, data)]);
 

@@ -5,8 +5,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use holdfast_block::{LayerId, VolumeId};
+use holdfast_request::Data;
 
 /// One connection. The caller chooses it, and never uses it twice. The highest is the lane's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,7 +66,7 @@ pub struct Pin(pub(crate) Arc<Arc<LayerId>>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Done,
-    Data(Bytes),
+    Data(Data),
     Status(Vec<Span>),
 }
 

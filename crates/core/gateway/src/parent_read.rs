@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, LayerId, ObjectKey, VolumeId};
 use holdfast_map::{Attestation, Challenge, Pass, Source};
 use holdfast_wire::stream::{Read, Request};
@@ -165,8 +166,15 @@ impl ParentRead {
     pub fn absorb(&mut self, answer: Vec<Block>, empty_after: u32) {
         self.ahead = self.ahead.map(|it| it.min(empty_after));
         let skipped = usize::from(self.sought().first - self.extent.first);
-        for (block, found) in self.blocks[skipped..].iter_mut().zip(answer) {
+        let blocks = &mut self.blocks[skipped..][..answer.len()];
+        let is_partly_hidden = !blocks.iter().all(is_absent);
+        for (block, mut found) in blocks.iter_mut().zip(answer) {
             if is_absent(block) {
+                // Otherwise a guest that reads no answers could pin a whole message from every source.
+                if let (true, Content::Data { bytes, .. }) = (is_partly_hidden, &mut found.content)
+                {
+                    *bytes = Bytes::copy_from_slice(bytes);
+                }
                 *block = found;
             }
         }

@@ -58,7 +58,7 @@ fn try_every_field_of(mut it: Intruder, honest: impl Fn(&mut Intruder) -> (Endpo
             it.take(Step::Wait { millis: 0 });
         }
         let read = guest::Request::Read { offset: 0, length: BLOCK_BYTES as u32 };
-        assert!(it.victim_does(read) == Answer::Data(data.clone()));
+        assert!(it.victim_does(read) == Answer::Data(data.clone().into()));
         it.victim_does(write.clone());
         it.check_manager();
         let peak = crate::ALLOCATOR.max_allocated();

@@ -128,7 +128,7 @@ pub fn run(bytes: &[u8]) {
     intruder.take(Step::Wait { millis: 100 });
     for offset in offsets {
         let read = guest::Request::Read { offset, length: BLOCK_BYTES as u32 };
-        assert!(intruder.victim_does(read) == Answer::Data(data.clone()));
+        assert!(intruder.victim_does(read) == Answer::Data(data.clone().into()));
         intruder.victim_does(write(offset));
     }
     intruder.check_manager();

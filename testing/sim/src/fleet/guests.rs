@@ -130,7 +130,7 @@ impl Guest {
         let (op, request, since) = self.unanswered.take().expect("answered only once");
         self.longest_wait = self.longest_wait.max(now - since);
         match done.result {
-            Ok(Answer::Data(data)) => self.history.returned(now - Time(0), op, &data),
+            Ok(Answer::Data(data)) => self.history.returned(now - Time(0), op, &data.joined()),
             Ok(_) => self.history.succeeded(now - Time(0), op),
             Err(_) => {
                 self.errors += 1;

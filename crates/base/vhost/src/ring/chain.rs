@@ -3,6 +3,7 @@
 //! Invariant: each descriptor is read once, and at most [`MAX_DESCRIPTORS`] are. What the guest does
 //! to them afterwards changes nothing.
 
+use holdfast_request::Data;
 use smallvec::SmallVec;
 use virtio_queue::desc::split::Descriptor;
 use vm_memory::{Address, Bytes, GuestAddress, GuestMemory, Permissions};
@@ -116,14 +117,18 @@ impl Buffers {
     }
 
     /// Copies in as much as fits. Returns how much, or `None` if a buffer is not the guest's memory.
-    pub fn fill(&self, memory: &Memory, bytes: &[u8]) -> Result<Option<usize>, Error> {
-        let mut filled = 0;
-        for &(at, length) in &self.0 {
-            let part = &bytes[filled..][..length.min(bytes.len() - filled)];
-            if !memory.write(at, part)? {
-                return Ok(None);
+    pub fn fill(&self, memory: &Memory, data: &Data) -> Result<Option<usize>, Error> {
+        let (mut parts, mut filled) = (data.parts().iter().map(|it| &it[..]).peekable(), 0);
+        for &(mut at, mut room) in &self.0 {
+            while let Some(part) = parts.peek_mut().filter(|_| room > 0) {
+                let bytes = part.split_off(..room.min(part.len())).expect("it is within the part");
+                if !memory.write(at, bytes)? {
+                    return Ok(None);
+                }
+                (at, room) = (at.unchecked_add(bytes.len() as u64), room - bytes.len());
+                filled += bytes.len();
+                parts.next_if(|rest| rest.is_empty());
             }
-            filled += part.len();
         }
         Ok(Some(filled))
     }

@@ -61,7 +61,8 @@ impl ProxiedRequests {
             let proxied_request = self.under_way.remove(&tag).expect("a request is answered once");
             let answer = match result {
                 Ok(Answer::Done) => relay::Answer::Flushed,
-                Ok(Answer::Data(bytes)) => {
+                Ok(Answer::Data(data)) => {
+                    let bytes = data.joined();
                     relay::Answer::Data { checksum: cx.config.key.of_bytes(&bytes), bytes }
                 }
                 Ok(Answer::Status(spans)) => {

@@ -10,7 +10,7 @@ fn sector(offset: u64, byte: u8) -> Request {
 }
 
 fn sectors(bytes: [u8; 8]) -> Option<Result<Answer, Error>> {
-    Some(Ok(Answer::Data(bytes.iter().flat_map(|&byte| [byte; 512]).collect())))
+    Some(Ok(Answer::Data(bytes.iter().flat_map(|&byte| [byte; 512]).collect::<Vec<_>>().into())))
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn the_longest_requests_keep_within_the_window() {
     (0..4).for_each(|_| rig.save());
     assert_eq!(rig.answer(tag), DONE);
     let answer = rig.ask(Request::Read { offset: 1536, length: 32 << 20 });
-    assert!(answer == Some(Ok(Answer::Data(data))));
+    assert!(answer == Some(Ok(Answer::Data(data.into()))));
 
     assert_eq!(rig.ask(Request::zero(4608, 100 << 20, false)), DONE);
     let spans = [(8192 - 512, false), ((32 << 20) - 8192 + 512, true)];

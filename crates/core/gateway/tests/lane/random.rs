@@ -78,7 +78,7 @@ impl Run {
                 (Pending::Flush(covered), Ok(_)) => self.flushed.extend(covered),
                 (Pending::Read(sectors), Ok(Answer::Data(data))) => {
                     let floors = self.floors.remove(&name).unwrap();
-                    for (sector, bytes) in sectors.zip(data.chunks(512)) {
+                    for (sector, bytes) in sectors.zip(data.joined().chunks(512)) {
                         let value = u64::from_le_bytes(bytes[..8].try_into().unwrap());
                         let mut allowed = self.model.may_hold[&sector].range(floors[&sector]..name);
                         let seen = allowed.find(|&(_, &held)| held == value);

@@ -200,6 +200,7 @@ fn the_rest_of_a_write_is_not_hidden_by_another_clients_patch() {
     assert_eq!(rig.answer(patch), DONE);
     assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
     let Some(Ok(Answer::Data(found))) = rig.ask(read(FAR)) else { panic!("it cannot be read") };
+    let found = found.joined();
     assert_eq!(found[4095], 1, "only the acknowledged write ever touched this sector");
     assert_eq!(found[0], 2, "the write took effect twice");
 }

@@ -6,20 +6,21 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, OBJECT_BYTES};
+use smallvec::{SmallVec, smallvec};
 
 use super::{Pending, Requests, blocks_touched};
 use crate::context::{Context, Rare};
 use crate::parent_read::RequestKey;
 use crate::{Answer, Error, Span};
 
+static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+
 /// What has been gathered for the answer so far.
 pub enum Gathered {
     Nothing,
-    /// Of a read within one block, which needs no copy.
-    Slice(Option<Bytes>),
-    /// It is filled only as answers come, so a read that waits for its turn has cost nothing yet.
-    Buffer(Vec<u8>),
-    /// For each block that the range touches.
+    /// For each block that the range touches, what the read wants of it. Nothing is copied.
+    Parts(SmallVec<[Bytes; 1]>),
+    /// For each of those blocks.
     Holes(Vec<bool>),
     /// Likewise, but a block that was zeroed has changed, and so is no hole.
     Unchanged(Vec<bool>),
@@ -27,10 +28,7 @@ pub enum Gathered {
 
 impl Gathered {
     pub fn for_data(range: &Range<u64>) -> Self {
-        match blocks_touched(range) {
-            1 => Self::Slice(None),
-            _ => Self::Buffer(Vec::new()),
-        }
+        Self::Parts(smallvec![Bytes::new(); blocks_touched(range)])
     }
 
     pub fn for_status(range: &Range<u64>) -> Self {
@@ -101,36 +99,22 @@ impl Pending {
             (_, Content::Lost | Content::GivenUp) => {
                 return Err(Error::Damaged);
             }
-            (Gathered::Slice(slice), Content::Data { bytes, .. }) => {
-                *slice = Some(bytes.slice(from..from + length));
+            (Gathered::Parts(parts), Content::Data { bytes, .. }) => {
+                parts[position] = bytes.slice(from..from + length);
             }
-            (Gathered::Buffer(buffer), Content::Data { bytes, .. }) => {
-                let to = (overlap.start - self.range.start) as usize;
-                let bytes = &bytes[from..][..length];
-                if to < buffer.len() {
-                    buffer[to..][..length].copy_from_slice(bytes);
-                } else {
-                    buffer
-                        .reserve_exact((self.range.end - self.range.start) as usize - buffer.len());
-                    buffer.resize(to, 0);
-                    buffer.extend_from_slice(bytes);
-                }
-            }
-            _ => {}
+            (Gathered::Parts(parts), _) => parts[position] = Bytes::from_static(&ZEROS[..length]),
+            (Gathered::Nothing, _) => {}
         }
         Ok(())
     }
 
     pub(super) fn into_result(self) -> Result<Answer, Error> {
         self.error.map_or(Ok(()), Err)?;
-        let length = (self.range.end - self.range.start) as usize;
-        let zeros = || vec![0; length].into();
         Ok(match self.gathered {
             Gathered::Nothing => Answer::Done,
-            Gathered::Slice(slice) => Answer::Data(slice.unwrap_or_else(zeros)),
-            Gathered::Buffer(mut buffer) => {
-                buffer.resize(length, 0);
-                Answer::Data(buffer.into())
+            Gathered::Parts(parts) => {
+                assert!(parts.iter().all(|it| !it.is_empty()), "a read has missed a block");
+                Answer::Data(parts.into_iter().collect())
             }
             Gathered::Holes(ref holes) | Gathered::Unchanged(ref holes) => {
                 Answer::Status(self.spans(holes))

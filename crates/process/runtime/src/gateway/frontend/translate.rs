@@ -7,6 +7,7 @@ use holdfast_gateway::{Answer, Asked, Error, Request, Span};
 use holdfast_map::{AttachmentId, VolumeSpec};
 use holdfast_nbd::server::{self, Context, Export, Exports, Segment, Session, Ticket};
 use holdfast_nbd::{DIRTY_BITMAP, Errno, Extent};
+use smallvec::SmallVec;
 
 /// What a client that will get only errors is told. It is more than any volume has, because QEMU
 /// aborts if it reconnects to a disk that has shrunk.
@@ -110,7 +111,10 @@ pub fn reply(
 ) -> Option<(Unanswered, Request)> {
     match result {
         Ok(Answer::Done) => session.reply_done(ticket),
-        Ok(Answer::Data(data)) => session.reply_data(ticket, &[Segment::Data(data)]),
+        Ok(Answer::Data(data)) => {
+            let segments: SmallVec<[_; 4]> = data.into_iter().map(Segment::Data).collect();
+            session.reply_data(ticket, &segments);
+        }
         Ok(Answer::Status(spans)) => {
             let mut survey = survey.expect("only block status is answered with spans");
             survey.add(session, spans);

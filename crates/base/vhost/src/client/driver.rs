@@ -104,6 +104,9 @@ impl Driver {
     /// Shows the device what has been offered. Returns whether it wants a kick for that.
     pub fn publish(&mut self) -> bool {
         let before = std::mem::replace(&mut self.published, self.offered);
+        if before == self.offered {
+            return false;
+        }
         self.store(AVAILABLE + INDEX, self.offered);
         fence(Ordering::SeqCst);
         self.load(KICK_AT).wrapping_sub(before) < self.offered.wrapping_sub(before)
@@ -112,7 +115,10 @@ impl Driver {
     /// After `None`, the next answer brings an interrupt.
     pub fn collect(&mut self) -> Result<Option<(u64, Outcome)>, Error> {
         if self.load(USED + INDEX) == self.collected {
-            self.store(INTERRUPT_AT, self.collected);
+            // A guest that polls would otherwise keep taking these cache lines from the device.
+            if self.load(INTERRUPT_AT) != self.collected {
+                self.store(INTERRUPT_AT, self.collected);
+            }
             fence(Ordering::SeqCst);
             if self.load(USED + INDEX) == self.collected {
                 return Ok(None);

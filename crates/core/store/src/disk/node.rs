@@ -295,7 +295,18 @@ pub fn keys_of_child(children: &[Child], position: usize, keys: &Range<Key>) -> 
 /// The positions of the children that can hold any of `keys`.
 pub fn children_within(children: &[Child], keys: &Range<Key>) -> Range<usize> {
     let start = children.partition_point(|child| child.summary.first <= keys.start);
-    start.saturating_sub(1)..children.partition_point(|child| child.summary.first < keys.end)
+    let start = start.saturating_sub(1);
+    start..start + short_prefix(&children[start..], |child| child.summary.first < keys.end)
+}
+
+/// As `partition_point`, but from the front. A read wants an item or two, and each probe of a cold
+/// node misses the processor's cache.
+pub fn short_prefix<T>(items: &[T], is_in: impl Fn(&T) -> bool) -> usize {
+    let mut end = 1;
+    while items.get(end).is_some_and(&is_in) {
+        end *= 4;
+    }
+    items[..end.min(items.len())].partition_point(is_in)
 }
 
 /// Writes a set as its runs where that is shorter, which is nearly always.

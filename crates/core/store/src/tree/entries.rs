@@ -5,11 +5,12 @@
 use std::ops::Range;
 
 use crate::disk::entry::{Entry, Key};
+use crate::disk::node::short_prefix;
 
 /// The positions of the entries that have any of `keys`.
 pub fn within(entries: &[Entry], keys: &Range<Key>) -> Range<usize> {
     let start = entries.partition_point(|entry| entry.last_key() < keys.start);
-    start..start + entries[start..].partition_point(|entry| entry.first_key() < keys.end)
+    start..start + short_prefix(&entries[start..], |entry| entry.first_key() < keys.end)
 }
 
 /// Adds an entry at the end, as part of the last one if they are one run of markers.

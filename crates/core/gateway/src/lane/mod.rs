@@ -15,7 +15,7 @@ mod steering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use holdfast_block::{BLOCK_BYTES, Time, VolumeId};
+use holdfast_block::{Time, VolumeId};
 use holdfast_map::{AttachmentId, Endpoint, Grant, Route, ShardId, VolumeSpec};
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -23,7 +23,7 @@ use rustc_hash::FxHashMap;
 
 use crate::attachment::{Access, Attachment, Notes};
 use crate::context::{Context, Rare};
-use crate::outlook::{Demand, Outlook};
+use crate::outlook::Outlook;
 use crate::relay::{ProxiedRequests, Visit};
 use crate::scheduler::Scheduler;
 use crate::sealed::{Sealed, is_sealed_read};
@@ -60,7 +60,7 @@ pub struct Lane {
     sealed: Sealed,
     clients: FxHashMap<ClientId, Client>,
     events: VecDeque<Event>,
-    demand: Demand,
+    last_was_write: bool,
     /// The sum over `volumes`.
     used_bytes: usize,
 }
@@ -102,7 +102,7 @@ impl Lane {
             sealed: Sealed::default(),
             clients: FxHashMap::default(),
             events: VecDeque::new(),
-            demand: Demand::default(),
+            last_was_write: false,
             used_bytes: 0,
         }
     }
@@ -120,7 +120,11 @@ impl Lane {
     }
 
     pub fn outlook(&self) -> Outlook {
-        self.demand.outlook(self.cx.now, self.used_bytes.div_ceil(BLOCK_BYTES))
+        match self.used_bytes {
+            0 if self.last_was_write => Outlook::Flush,
+            0 => Outlook::Request,
+            _ => Outlook::Answer,
+        }
     }
 
     /// No request is unanswered and every write is durable.

@@ -104,7 +104,7 @@ impl Lane {
             return self.finish_half_done(client.volume, true);
         }
         caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);
-        self.demand.note(self.cx.now, &request, volume.requests_under_way(), &mut volume.depth);
+        self.last_was_write = request.is_write();
         self.with_volume(client.volume, |volume, cx| {
             volume.submit(cx, Caller::Client(caller), client.origin, request);
         });

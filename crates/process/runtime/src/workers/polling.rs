@@ -15,19 +15,12 @@ const LONGEST_WAIT_COUNTED: u32 = 8;
 /// A guest that is about to ask again does so quickly, so it gets only this share of the limit.
 const GUESTS_DIVISOR: u32 = 2;
 
-/// What a thread waits for, with the most urgent first. Each has its own record of waits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Awaited {
-    Answer,
-    Flush,
-    Request,
-}
-
 pub(super) struct Polling {
     limit: Duration,
+    /// For each outlook.
     mean_waits: [Duration; 3],
     /// The present wait, which began when the last guest's work was done.
-    wait: Option<(Time, Awaited)>,
+    wait: Option<(Time, Outlook)>,
 }
 
 impl Polling {
@@ -42,13 +35,7 @@ impl Polling {
         now: Time,
         outlooks: impl Iterator<Item = Outlook>,
     ) -> bool {
-        let awaited = outlooks.filter_map(|outlook| match outlook {
-            Outlook::Answer => Some(Awaited::Answer),
-            Outlook::Flush => Some(Awaited::Flush),
-            Outlook::Request => Some(Awaited::Request),
-            Outlook::Flood(_) => None,
-        });
-        let Some(awaited) = awaited.min() else { return false };
+        let Some(awaited) = outlooks.min() else { return false };
         let (since, awaited) = *self.wait.get_or_insert((now, awaited));
         self.mean_waits[awaited as usize].max(now - since) < self.allowance(awaited)
     }
@@ -64,8 +51,8 @@ impl Polling {
     }
 
     /// The longest that it may spin.
-    fn allowance(&self, awaited: Awaited) -> Duration {
-        if awaited == Awaited::Answer { self.limit } else { self.limit / GUESTS_DIVISOR }
+    fn allowance(&self, awaited: Outlook) -> Duration {
+        if awaited == Outlook::Answer { self.limit } else { self.limit / GUESTS_DIVISOR }
     }
 }
 

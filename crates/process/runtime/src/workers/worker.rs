@@ -13,7 +13,7 @@ use std::{io, mem, thread};
 
 use holdfast_block::Time;
 use holdfast_gateway::Outlook;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use smallvec::SmallVec;
 
@@ -25,10 +25,6 @@ use crate::{Reactor, now};
 const REPORT_LOAD_EVERY: Duration = Duration::from_millis(100);
 /// A yield takes longer than a look at every loop, and a request that comes meanwhile waits for it.
 const YIELD_EVERY: Duration = Duration::from_micros(10);
-/// By default the kernel lets a sleep last this much longer.
-const TIMER_SLACK: Duration = Duration::from_micros(50);
-/// A loop that is busier than this is what holds its flood back, and its work gathers by itself.
-const MOST_LOAD_TO_GATHER: f64 = 0.5;
 
 /// A loop, and what its worker knows of it.
 pub(super) struct Slot<L> {
@@ -39,12 +35,9 @@ pub(super) struct Slot<L> {
     /// That, or its reactor's own need if that comes sooner.
     deadline: Option<Time>,
     outlook: Outlook,
-    turn_began: Time,
     /// The time that its turns have taken since `reported_at`.
     busy: Duration,
     reported_at: Time,
-    /// The share of the time that they took before that.
-    load: f64,
     has_ended: bool,
 }
 
@@ -57,10 +50,8 @@ impl<L: EventLoop> Slot<L> {
             wake_at: Some(now),
             deadline: Some(now),
             outlook: Outlook::Request,
-            turn_began: now,
             busy: Duration::ZERO,
             reported_at: now,
-            load: 0.0,
             has_ended: false,
         }
     }
@@ -71,16 +62,6 @@ impl<L: EventLoop> Slot<L> {
 
     fn is_due(&self, now: Time) -> bool {
         self.deadline.is_some_and(|deadline| deadline <= now)
-    }
-
-    /// A flood's events are ignored for a while, so that they gather and nobody pays for a wake-up.
-    fn ignored_until(&self, now: Time) -> Option<Time> {
-        let Outlook::Flood(turn) = self.outlook else { return None };
-        if self.load > MOST_LOAD_TO_GATHER {
-            return None;
-        }
-        let until = self.turn_began + turn.saturating_sub(TIMER_SLACK);
-        Some(self.deadline.map_or(until, |it| it.min(until))).filter(|&until| until > now)
     }
 }
 
@@ -110,7 +91,7 @@ impl<L: EventLoop> Worker<L> {
             let now = now();
             let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
             if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
-                self.sleep(now)?;
+                self.sleep()?;
             } else if self.look_at_all(now)? {
                 // The kernel often puts a thread that we have just woken on our own core.
                 yield_at = now;
@@ -142,58 +123,42 @@ impl<L: EventLoop> Worker<L> {
     fn look_at_all(&mut self, now: Time) -> io::Result<bool> {
         let mut any = false;
         for place in 0..self.slots.len() {
-            if self.slots[place].ignored_until(now).is_none() {
-                any |= self.look(place)?;
-            }
+            any |= self.look(place)?;
         }
         Ok(any)
     }
 
     /// Sleeps until some loops have work, and gives them their turns.
-    fn sleep(&mut self, now: Time) -> io::Result<()> {
-        let mut heeded = SmallVec::<[usize; 8]>::new();
-        for (place, slot) in self.slots.iter_mut().enumerate() {
-            if slot.ignored_until(now).is_some() {
-                continue;
-            }
+    fn sleep(&mut self) -> io::Result<()> {
+        for slot in &mut self.slots {
             if !slot.event_loop.may_sleep() {
                 slot.deadline = Some(now);
                 return Ok(());
             }
-            heeded.push(place);
         }
-        let until = self.slots.iter().filter_map(|slot| slot.ignored_until(now)).min();
-        if let ([only], None) = (&heeded[..], until) {
-            let slot = &mut self.slots[*only];
-            slot.event_loop.reactor().sleep(slot.wake_at)?;
-            return self.give_turn(*only);
+        if let [only] = &mut self.slots[..] {
+            only.event_loop.reactor().sleep(only.wake_at)?;
+            return self.give_turn(0);
         }
-        for &place in &heeded {
-            let slot = &mut self.slots[place];
+        for slot in &mut self.slots {
             slot.event_loop.reactor().set_alarm(slot.deadline)?;
         }
-        for place in self.wait_for_any(&heeded, until.map(|until| until - now))? {
+        for place in self.wait_for_any()? {
             self.look(place)?;
         }
         Ok(())
     }
 
-    /// Returns those of `places` whose reactors have events.
-    fn wait_for_any(
-        &mut self,
-        places: &[usize],
-        timeout: Option<Duration>,
-    ) -> io::Result<SmallVec<[usize; 8]>> {
-        let slots = self.slots.iter_mut().enumerate().filter(|(place, _)| places.contains(place));
-        let watch = |(_, slot): (_, _)| PollFd::new(Slot::reactor(slot), PollFlags::IN);
-        let mut reactors: SmallVec<[_; 8]> = slots.map(watch).collect();
-        let timeout = timeout.map(Timespec::try_from).transpose().map_err(io::Error::other)?;
-        match poll(&mut reactors, timeout.as_ref()) {
+    /// Returns the places of the loops whose reactors have events.
+    fn wait_for_any(&mut self) -> io::Result<SmallVec<[usize; 8]>> {
+        let watch = |slot| PollFd::new(Slot::reactor(slot), PollFlags::IN);
+        let mut reactors: SmallVec<[_; 8]> = self.slots.iter_mut().map(watch).collect();
+        match poll(&mut reactors, None) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        let ready = places.iter().zip(&reactors).filter(|(_, it)| !it.revents().is_empty());
-        Ok(ready.map(|(&place, _)| place).collect())
+        let ready = reactors.iter().enumerate().filter(|(_, it)| !it.revents().is_empty());
+        Ok(ready.map(|(place, _)| place).collect())
     }
 
     /// Gives a loop a turn if it has work. Returns whether it did.
@@ -221,14 +186,14 @@ impl<L: EventLoop> Worker<L> {
             self.seat.end_wait(began);
         }
         (slot.wake_at, slot.deadline) = (wake_at, reactor.deadline(wake_at));
-        (slot.outlook, slot.turn_began) = (outlook, began);
+        slot.outlook = outlook;
         let ended = now();
         slot.busy += ended - began;
         if ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);
-            slot.load = mem::take(&mut slot.busy).div_duration_f64(span);
-            self.pool.report(ended, slot.index, slot.load, self.seat.can_poll())?;
+            let load = mem::take(&mut slot.busy).div_duration_f64(span);
+            self.pool.report(ended, slot.index, load, self.seat.can_poll())?;
         }
         Ok(())
     }

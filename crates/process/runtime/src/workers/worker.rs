@@ -91,8 +91,8 @@ impl<L: EventLoop> Worker<L> {
             let now = now();
             let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
             if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
-                self.sleep()?;
-            } else if self.look_at_all(now)? {
+                self.sleep(now)?;
+            } else if self.look_at_all()? {
                 // The kernel often puts a thread that we have just woken on our own core.
                 yield_at = now;
             } else if now >= yield_at {
@@ -120,7 +120,7 @@ impl<L: EventLoop> Worker<L> {
     }
 
     /// Returns whether any loop had a turn.
-    fn look_at_all(&mut self, now: Time) -> io::Result<bool> {
+    fn look_at_all(&mut self) -> io::Result<bool> {
         let mut any = false;
         for place in 0..self.slots.len() {
             any |= self.look(place)?;
@@ -129,7 +129,7 @@ impl<L: EventLoop> Worker<L> {
     }
 
     /// Sleeps until some loops have work, and gives them their turns.
-    fn sleep(&mut self) -> io::Result<()> {
+    fn sleep(&mut self, now: Time) -> io::Result<()> {
         for slot in &mut self.slots {
             if !slot.event_loop.may_sleep() {
                 slot.deadline = Some(now);

@@ -18,9 +18,9 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag::register_conditional_default;
 use signal_hook::iterator::Signals;
 
-use crate::qcow2;
+use crate::{KeyFile, qcow2};
 
-const NO_QEMU_IMG: &str = "cannot run qemu-img; on Debian, install qemu-utils";
+pub(crate) const NO_QEMU_IMG: &str = "cannot run qemu-img; on Debian, install qemu-utils";
 const NO_QEMU_NBD: &str = "cannot run qemu-nbd; on Debian, install qemu-utils";
 /// Of `qemu-img check`, for clusters that only waste space, as after a crash.
 const ONLY_LEAKS: i32 = 3;
@@ -97,11 +97,20 @@ impl Image {
         Ok(Self { path, format, stamp, size_bytes })
     }
 
-    /// The volume must never have been written, since zeros are skipped.
-    pub fn import(&self, volume: &Uri, progress: impl FnMut(f64)) -> Result<()> {
-        let mut command = convert(self.format, Format::Raw);
-        command.args(["-n", "--target-is-zero", "-W", "-t", "writeback"]);
-        follow(command.arg(&self.path).arg(volume.to_string()), progress)?;
+    /// The volume must never have been written, since zeros are skipped unless they are to be encrypted.
+    pub fn import(
+        &self,
+        volume: &Uri,
+        key: Option<&KeyFile>,
+        progress: impl FnMut(f64),
+    ) -> Result<()> {
+        let mut command = convert(self.format);
+        command.args(["-n", "-W", "-t", "writeback"]).arg(&self.path);
+        match key {
+            Some(key) => key.format(volume).map(|()| command.args(key.target(volume)))?,
+            None => command.args(["-O", "raw", "--target-is-zero", &volume.to_string()]),
+        };
+        follow(&mut command, progress)?;
         self.check_unchanged()?;
         // qemu-img does not report a failure of its last flush. Ours covers every connection.
         let mut client = Client::connect(volume)?;
@@ -153,15 +162,16 @@ pub fn export(volume: &Uri, path: &Path, format: Format, progress: impl FnMut(f6
     let folder = path.parent().context("that is no file's name")?;
     let partial = tempfile::Builder::new().prefix(".holdfast-export-").tempfile_in(folder);
     let partial = partial.with_context(|| format!("cannot write in {}", folder.display()))?;
-    follow(convert(Format::Raw, format).arg(volume.to_string()).arg(partial.path()), progress)?;
+    let mut command = convert(Format::Raw);
+    follow(command.args(["-O", format.name(), &volume.to_string()]).arg(partial.path()), progress)?;
     partial.as_file().sync_all()?;
     partial.persist_noclobber(&path)?;
     Ok(File::open(folder)?.sync_all()?)
 }
 
-fn convert(from: Format, to: Format) -> Command {
+fn convert(from: Format) -> Command {
     let mut command = Command::new("qemu-img");
-    command.args(["convert", "-p", "-f", from.name(), "-O", to.name()]);
+    command.args(["convert", "-p", "-f", from.name()]);
     command
 }
 

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 /// Lateness is counted at each of these, because what is unusual differs from fleet to fleet.
 pub const THRESHOLDS: [Duration; 6] = [ms(2), ms(4), ms(8), ms(16), ms(32), ms(64)];
 
+pub const DROPS_COUNT_FOR: Duration = Duration::from_secs(600);
+
 /// For each of [`THRESHOLDS`], the operations that reached it.
 pub type Histogram = [u32; THRESHOLDS.len()];
 
@@ -27,6 +29,18 @@ pub struct LatenessReport {
     pub drives: Vec<(DriveId, Lateness)>,
     /// The groups whose copy on probation has caught up, and is being sent every write.
     pub keeping_up: Vec<GroupId>,
+    /// Those whose copy on probation has been silent, however briefly.
+    pub out_of_touch: Vec<GroupId>,
+    /// Those of the shard's own drives that have just found that they were dropped while they ran. Each
+    /// with how often that has happened within [`DROPS_COUNT_FOR`].
+    pub dropped: Vec<(DriveId, u8)>,
+}
+
+impl LatenessReport {
+    pub fn empty(rack: RackId) -> Self {
+        let (drives, keeping_up, out_of_touch, dropped) = Default::default();
+        Self { rack, drives, keeping_up, out_of_touch, dropped }
+    }
 }
 
 /// How the copies on one drive have done.
@@ -46,4 +60,12 @@ pub struct Stage {
     pub took: Histogram,
     /// How much later than all the other copies this one was, where this stage was mostly to blame.
     pub late: Histogram,
+}
+
+/// What the kernel has counted at one end of a connection, since the last of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    pub towards_lane: bool,
+    pub packets: u32,
+    pub lost: u32,
 }

@@ -26,9 +26,9 @@ fn report(world: &World, from: usize, timing: Timing) -> ToManager {
     let on_probation = world.groups().into_iter().filter(|group| group.on_probation.is_some());
     let keeping_up = on_probation.map(|group| group.id).filter(|_| !world.script.slow_catch_up);
     ToManager::Lateness(LatenessReport {
-        rack: RackId::named(&world.servers[from].rack),
         drives: drives.collect(),
         keeping_up: keeping_up.collect(),
+        ..LatenessReport::empty(RackId::named(&world.servers[from].rack))
     })
 }
 
@@ -501,4 +501,51 @@ fn a_limping_drive_is_offered_as_the_witness_of_last_resort() {
     (0..5).for_each(|_| world.tick());
     let offered = world.groups().into_iter().find(|it| it.id == group).unwrap();
     assert!(offered.standbys.contains(&limper), "writes reach only two drives: {offered:?}");
+}
+
+/// The server numbered `from` says that these bays of the one numbered `of` have been dropped so often.
+fn report_drops(world: &mut World, (from, of): (usize, usize), bays: &[usize], drops: u8) {
+    let dropped = bays.iter().map(|&bay| (world.servers[of].bays[bay].drive, drops)).collect();
+    tell_all(world, from, LatenessReport { dropped, ..LatenessReport::empty(RackId(0)) });
+}
+
+fn tell_all(world: &mut World, from: usize, report: LatenessReport) {
+    let from = Endpoint::Shard(world.servers[from].id);
+    (0..3).for_each(|manager| world.tell(manager, from, ToManager::Lateness(report.clone())));
+}
+
+#[test]
+fn whatever_flaps_is_named_and_kept_out_until_it_is_steady() {
+    let culprits = [(LimpKind::Server, "server0"), (LimpKind::Drive, "server0:slot1")];
+    for (bays, (kind, name)) in [&[0, 1][..], &[1]].into_iter().zip(culprits) {
+        let mut world = World::healthy(3, 6, 2);
+        report_drops(&mut world, (0, 0), bays, 3);
+        report_drops(&mut world, (1, 0), bays, 9);
+        run(&mut world, 3, &all_well);
+        assert_eq!(blamed(&mut world), []);
+        report_drops(&mut world, (0, 0), bays, 4);
+        for _ in 0..6 {
+            run(&mut world, 8, &all_well);
+            let out_of_touch = world.groups().iter().map(|it| it.id).collect();
+            tell_all(
+                &mut world,
+                1,
+                LatenessReport { out_of_touch, ..LatenessReport::empty(RackId(0)) },
+            );
+        }
+        assert_eq!(blamed(&mut world), [(kind, name.into())]);
+        assert_says(&world.status(0), "flapping: it dropped out 4 times in ten minutes. No write");
+        run(&mut world, 25, &all_well);
+        assert_eq!(blamed(&mut world), []);
+    }
+}
+
+#[test]
+fn nobody_flaps_where_most_servers_are_dropped_now_and_then() {
+    let mut world = World::healthy(3, 6, 2);
+    for (server, drops) in [7, 2, 1, 1].into_iter().enumerate() {
+        report_drops(&mut world, (server, server), &[0, 1], drops);
+    }
+    run(&mut world, 5, &all_well);
+    assert_eq!(blamed(&mut world), []);
 }

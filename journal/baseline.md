@@ -6,7 +6,7 @@ At that commit real clients commit to a three-copy volume, and the tests of that
 later: one of a full cluster's status, and two in the simulator. Its drives and messages are not compatible with later commits';
 `scripts/compare-peers --baseline BINARY` runs it as a cluster of its own.
 
-The first version that worked, before any tuning, measured in one run with `1f2da3d`. [docs/performance.md](../docs/performance.md)
+The first version that worked, before any tuning, measured in one run with `1f2da3d`. [Release 1's figures](release-1-speed.md)
 has a later run; its version at `4ffdf3a` describes this one. Median (range) of three alternating runs of 3 s on a quiet 32-core virtual machine; per second unless named.
 
 | tmpfs | `first-working` | Ceph | Ratio |

@@ -46,7 +46,7 @@ Tests that fill a store by hand now begin with a drive that bears their server's
 
 **The cost.**
 
-- **Every drive starts 10 s late after its machine has booted, and so after every power cut.** That misses [the target of 5 s](../docs/performance.md). The drives of a server wait side by side.
+- **Every drive starts 10 s late after its machine has booted, and so after every power cut.** That misses [the target of 5 s](release-1-speed.md). The drives of a server wait side by side.
 - So does a drive whose mark is ruined, one whose server has a new port or network namespace (as a container may at each start), and every drive at its first start with this version.
 - A drive needs a restart if its mark is ruined when its lease has run out, as after a pause of 5 s. That was already so for an unreadable mark.
 - The format is the same. An older program takes the new mark for another server's, and waits.

@@ -3,7 +3,7 @@
 ## The problem
 
 After [the index began to page](store-index.md), commit p99 for a database load on tmpfs was 3.28 ms where it had been 1.28.
-[The performance page](../docs/performance.md#after-the-paged-index) has the load and the command.
+[The performance page](release-1-speed.md#after-the-paged-index) has the load and the command.
 
 We timed every part of a shard's turn under that load, on a virtual machine of 8 cores. All the work on the index came to only 1 to 3%
 of a thread's time. The trouble was when it was done, and in what pieces.
@@ -61,7 +61,7 @@ thread that had yielded its core to one of them waited for the whole handshake. 
 
 ## What is left
 
-- With both causes mended, and much else changed on the same day, p99 was [1.62 ms against 1.28](../docs/performance.md#after-the-paged-index). [A later search](remaining-commit-wait.md) points at the managers again.
+- With both causes mended, and much else changed on the same day, p99 was [1.62 ms against 1.28](release-1-speed.md#after-the-paged-index). [A later search](remaining-commit-wait.md) points at the managers again.
 - A flood of small writes on aged drives ran at 125,000 a second with these changes, against 142,000 before the index was paged.
 - At 60,000 commits a second on the 8-core machine, which is nearly all that it can carry, 5 of 11 runs of 20 s had a longest wait of 60 to 106 ms. None of
   four runs of `e33b3c0` had one over 26 ms, and nor had the one run from just before these changes. We guessed that checkpoints were freeing space too slowly, and paced them by the room that was left, but the waits stayed,

@@ -1,7 +1,7 @@
 # A first profile of the whole commit path
 
 Three servers with two drives each on tmpfs, 16 small volumes (48 or 128 MiB), driven by fio through NBD with the
-workloads of [the comparison](../docs/benchmarks.md). The 32-core virtual machine was **overloaded by other work**
+workloads of [the comparison](../scripts/README.md). The 32-core virtual machine was **overloaded by other work**
 nearly throughout (load average 30 to 95). Rates from it mean little; shares and counts are what to take away.
 
 ## Where the time goes

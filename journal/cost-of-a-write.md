@@ -3,11 +3,11 @@
 ## The problem
 
 With drives in memory, a flood made 153,000 writes a second at 86 µs of CPU each, and reads 169,000, all far from
-[their targets](../docs/performance.md). The six shards were saturated, and their profile was flat.
+[their targets](release-1-speed.md). The six shards were saturated, and their profile was flat.
 
 ## How it was measured
 
-A quiet 32-core virtual machine (AMD EPYC), the cluster and workloads of [the comparison](../docs/benchmarks.md) on tmpfs,
+A quiet 32-core virtual machine (AMD EPYC), the cluster and workloads of [the comparison](../scripts/README.md) on tmpfs,
 but with volumes of 192 or 256 MiB and **single runs of 2 s**. Each table or sentence is from one machine. The same build
 differed by 10% between runs, and by more between machines, so smaller differences mean nothing. Shares are from `perf`.
 

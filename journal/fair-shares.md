@@ -77,7 +77,7 @@ Each cell is the neighbours' p99 without and with the flood in ms, and the flood
 ## Bursts, reads, and a volume's own log
 
 Three kinds of bulk work still got in the way of commits. The figures in this section are of `holdfast bench --shape database` on aged drives
-with TLS, in single runs of 5 or 6 s unless a range is given. [docs/performance.md](../docs/performance.md) has longer runs of what we shipped.
+with TLS, in single runs of 5 or 6 s unless a range is given. [Release 1's figures](release-1-speed.md) has longer runs of what we shipped.
 
 ### A checkpoint is over before it can be judged
 

@@ -1,7 +1,7 @@
 # Fewer packets, requests and copies
 
 What else we tried on the I/O path, beside [polling](polling.md). Unless it says otherwise: a quiet 32-core virtual
-machine, the cluster and workloads of [the comparison](../docs/benchmarks.md), and runs of 2 s, with the variants taking
+machine, the cluster and workloads of [the comparison](../scripts/README.md), and runs of 2 s, with the variants taking
 turns on one cluster. That cluster **aged as it went**, and compaction began part of the way through, which moved some
 figures more than any variant did. So only neighbouring runs compare.
 

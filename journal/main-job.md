@@ -17,7 +17,7 @@ writes per core come next. A run that returns wrong data has no score.
 | Longest stall | 250 ms when a process dies; 1 s when a drive, server or rack goes silent |
 | Efficiency | 20,000 durable guest writes a second per core, gateway and three copies included |
 
-These are goals, not results. [docs/benchmarks.md](../docs/benchmarks.md) has the method.
+These are goals, not results. [scripts/README.md](../scripts/README.md) has the method.
 
 ## Why not just fio
 

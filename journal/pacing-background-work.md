@@ -33,4 +33,4 @@ row had 1 GiB drives and ran for 2 s. Each cell is p99 before and during the reb
 it for less than the commit wait. Below 64 KiB the rebuild slows further and commits gain little. We expected slow flushes to
 gain from the eight objects, and they did not: the bytes waiting for a barrier are the same 512 KiB as before.
 
-[latency.md](../docs/latency.md) has the present figures.
+[Release 1's waits](release-1-waits.md) has the present figures.

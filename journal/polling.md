@@ -8,7 +8,7 @@ committers, 44% of a gateway lane's time went on waking other threads.
 
 ## What we tried
 
-A quiet 32-core virtual machine (AMD EPYC), the cluster and workloads of [the comparison](../docs/benchmarks.md), single
+A quiet 32-core virtual machine (AMD EPYC), the cluster and workloads of [the comparison](../scripts/README.md), single
 runs of 2 s. Before sleeping, a thread polled for up to a limit, if five of its last eight waits had been shorter than
 that. CPU is the whole machine's, in µs per write. The open loop is `holdfast bench`.
 

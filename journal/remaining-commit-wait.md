@@ -3,7 +3,7 @@
 ## The problem
 
 With [the checkpoints and the managers' connections mended](checkpoint-steps.md), commit p99 on tmpfs was still 1.62 ms, against 1.28 at `e33b3c0`.
-[The performance page](../docs/performance.md#after-the-paged-index) has the load and the command. We suspected [shared threads](sharing-threads.md) first,
+[The performance page](release-1-speed.md#after-the-paged-index) has the load and the command. We suspected [shared threads](sharing-threads.md) first,
 and then the pacing of bursts, compaction, discards and FUA.
 
 Two suspects needed no trial. A drive that is a file takes no discards, and a local server with two drives has two shards, as it had before.

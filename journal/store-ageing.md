@@ -74,7 +74,7 @@ fails under B, with 0.85.
 A drive of 15 TB cannot be aged like this, even in virtual time. Its shares of free space are the same, so we expect the same counts
 for the data. Lone writes cost there what they did: 2.79 blocks in 2.29 requests, in `scripts/bench-full-size`. The kept segments there are over a terabyte, which is more than most streams.
 
-[performance.md](../docs/performance.md#drives-that-never-pause) has the runs on real disks.
+[Release 1's figures](release-1-speed.md#drives-that-never-pause) has the runs on real disks.
 
 ## Compaction on the smallest drives
 

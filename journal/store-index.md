@@ -57,7 +57,7 @@ tenth of an entry for each write during the runs, so they were hiding no work.
 
 At first two targets were missed, and commits waited longer than before. Turns took 368 to 459 µs at p99.9, against 250, and
 [another entry](checkpoint-steps.md) tells how that was mended. Twelve drives took 6.0 to 6.7 s to start, against 5.
-[The performance page](../docs/performance.md#a-full-size-drive) has the present figures.
+[The performance page](release-1-speed.md#a-full-size-drive) has the present figures.
 
 ## Starting twelve drives
 

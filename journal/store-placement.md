@@ -50,7 +50,7 @@ The store alone, 80% full and aged, on that machine: `holdfast drive bench DIR -
 | **After** | 84,600, 78,200 | 1.31, 0.60 | **876, 959** |
 | After, but with checkpoints that do not wait | 78,100, 85,200 | 1.31, 0.59 | 12,767, 9,607 |
 
-The cluster of [the comparison](../docs/benchmarks.md) at a quarter of its size, on a quiet 32-core virtual machine, with the
+The cluster of [the comparison](../scripts/README.md) at a quarter of its size, on a quiet 32-core virtual machine, with the
 same early version. Three alternating runs of 2 s for each row, in this order. The drives hold 76% of their size, which is
 about 86% of their capacity.
 

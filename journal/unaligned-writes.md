@@ -34,4 +34,4 @@ whether the merge worked. An unaligned write of up to 64 KiB is now one operatio
 - A gateway used to fail a partial write after eight damaged answers to its read. The primary may now have carried it out by then, so it is
   sent again for as long as it takes, like any other write.
 
-[docs/performance.md](../docs/performance.md#a-lone-commit-and-unaligned-ones) has the results.
+[Release 1's figures](release-1-speed.md#a-lone-commit-and-unaligned-ones) has the results.

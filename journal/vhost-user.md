@@ -105,7 +105,7 @@ be woken, by an event descriptor just as by a socket, and a profile of the gatew
 ### The database's p99, again
 
 We could not make it happen again. With `e33b3c0` on 8 cores and tmpfs, six pairs of 2 s runs gave ratios from 0.09 to 1.08. One pair on 32 cores, at a
-later commit, gave 1.05. Longer runs on disk are in [docs/performance.md](../docs/performance.md#beside-the-floor).
+later commit, gave 1.05. Longer runs on disk are in [Release 1's figures](release-1-speed.md#beside-the-floor).
 
 We did find one cost that only vhost-user has, and that falls mostly in a short run. The gateway takes a page fault the first time that it touches
 each page of a guest's memory, and a checkpoint's deep queue touches many new pages at once. In the second and third seconds of a run the gateway took

@@ -1,4 +1,4 @@
-//! The load behind `holdfast bench`. It drives any NBD server; docs/benchmarks.md has the method.
+//! The load behind `holdfast bench`. It drives any NBD server; docs/guides/benchmarking.md has the method.
 //!
 //! Invariant: a slow server cannot slow the schedule, and a wrong answer ends the run without a
 //! score. Every wait is timed from when the work was due, and every read is checked.

@@ -62,7 +62,7 @@ pub struct Args {
     /// Do not write the whole span first. Reads then go to what the run itself wrote.
     // Saves the time of the fill, which was not measured. No reason for the default is recorded,
     // but without a fill, reads reach only what the run wrote. Give it for volumes that are filled
-    // already. No journal entry covers it; see docs/benchmarks.md.
+    // already. No journal entry covers it; see docs/guides/benchmarking.md.
     #[arg(long, help_heading = "Workload")]
     no_fill: bool,
     /// Fixes the due times. The data is new in every run regardless.

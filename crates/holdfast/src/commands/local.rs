@@ -48,8 +48,7 @@ enum Action {
         /// Also free what a gateway that crashed has left in shared memory. Only for when its
         /// guests are gone: they would lose the writes that they had not flushed.
         // Frees shared memory; how much was not measured. Off because a guest that still runs needs
-        // those writes. Give it when the guests are gone. No journal entry covers it;
-        // docs/performance.md shows it in use.
+        // those writes. Give it when the guests are gone. No journal entry covers it.
         #[arg(long)]
         discard_retained: bool,
     },

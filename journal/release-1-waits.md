@@ -1,11 +1,11 @@
-# Commit waits: under load, beside other work, and through a failure
+# Commit waits before release 1: under load, beside other work, and through a failure
 
 ```sh
 cargo build --release && scripts/bench-latency --rounds 3 --seconds 3 --plots docs    # 25 minutes; needs fio and 15 GB of /dev/shm
 ```
 
 It starts three servers with two 2 GiB drives each, fills them to 78%, and writes twice their capacity at random. Then it offers
-5,000 commits a second to 16 volumes with `holdfast bench` ([the method](benchmarks.md)). A flood is fio on a seventeenth volume.
+5,000 commits a second to 16 volumes with `holdfast bench` ([the method](../scripts/README.md)). A flood is fio on a seventeenth volume.
 
 These figures are of commit `f795a44` on a quiet **8-core** virtual machine, which also ran the load. They are medians of three
 clusters for each medium, and the worst p99 is in brackets. After a semicolon comes the other work's rate in MiB/s.
@@ -29,11 +29,11 @@ Two of the three rebuilds on tmpfs ended before the measurement did.
 | p99 of 4.5 ms with 2 ms flushes | Met at 5,000 commits a second, in all three rounds. Missed from about 10,000. |
 | p99 at most doubles beside a flood | Met on disk (1.5 and 0.8 times). With 2 ms flushes 1.8 and **2.0**, and the worst rounds are beyond. On tmpfs **2.4** and 1.3. |
 | ...during a scrub or a rebuild | Met by the medians: 1.8 and 1.7 on disk, 1.1 with 2 ms flushes, 1.3 and 1.8 on tmpfs. |
-| ...during heavy compaction | 1.1 times on disk, but **only light compaction was seen**. A busy drive now [compacts only for writes that it has had to divide](../journal/store-ageing.md). |
-| A database does as well as uniform blocks | **Missed**: 2.1, 1.8 and 1.7 times. A transaction waits for the append ahead of it and then for its own. [The trace](../journal/database-commits.md) shows little else. |
+| ...during heavy compaction | 1.1 times on disk, but **only light compaction was seen**. A busy drive now [compacts only for writes that it has had to divide](store-ageing.md). |
+| A database does as well as uniform blocks | **Missed**: 2.1, 1.8 and 1.7 times. A transaction waits for the append ahead of it and then for its own. [The trace](database-commits.md) shows little else. |
 
-**Others pay for this.** Alone on disk, those floods make 381 and 1,071 MiB/s, so [beside commits](../journal/fair-shares.md) they
-keep under a fifth; on tmpfs, a quarter. A rebuild on disk is [about three times slower](../journal/pacing-background-work.md)
+**Others pay for this.** Alone on disk, those floods make 381 and 1,071 MiB/s, so [beside commits](fair-shares.md) they
+keep under a fifth; on tmpfs, a quarter. A rebuild on disk is [about three times slower](pacing-background-work.md)
 than it was.
 
 **Other runs were worse.** One round on 32 cores, at `33e7526` and so before the allocator's hiccups were fixed, had a skewed p99 of

@@ -9,6 +9,7 @@ mod layers;
 mod object;
 mod padding;
 mod time;
+pub mod trial;
 mod version;
 mod volume_id;
 

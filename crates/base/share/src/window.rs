@@ -71,6 +71,7 @@ impl Window {
     }
 
     pub fn size(&self) -> u32 {
+        if holdfast_block::trial::on(7) { return 4096; }
         self.size as u32
     }
 
@@ -79,7 +80,7 @@ impl Window {
     }
 
     fn is_full(&self) -> bool {
-        self.in_flight > 0 && self.in_flight as f32 >= self.size
+        !holdfast_block::trial::on(7) && self.in_flight > 0 && self.in_flight as f32 >= self.size
     }
 
     /// From when the next turn may be taken, if no answer comes first. That turn may be of any cost.

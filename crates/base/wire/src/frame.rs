@@ -204,6 +204,7 @@ pub struct FrameReader {
     partial: Vec<u8>,
     most_bytes: usize,
     most_reserved: usize,
+    pub was_large: bool,
     may_decode: fn(&[u8]) -> bool,
 }
 
@@ -214,7 +215,7 @@ impl FrameReader {
             partial: Vec::new(),
             most_bytes: MAX_BODY_BYTES,
             most_reserved: MAX_RESERVED_BYTES,
-            may_decode: |_| true,
+            may_decode: |_| true, was_large: false,
         }
     }
 
@@ -302,6 +303,7 @@ impl FrameReader {
         keep: impl FnOnce(&[u8]) -> Bytes,
     ) -> Result<Message, FrameError> {
         let (header, rest) = Header::ref_from_prefix(frame).expect("the frame was measured");
+        self.was_large = frame.len() >= 128 << 10;
         let (body, bulk) = rest.split_at(header.body_bytes.get() as usize);
         if self.key.header_for(body, bulk.len() as u32).as_bytes() != header.as_bytes() {
             return Err(FrameError::Damaged);

@@ -81,7 +81,7 @@ impl Demand {
         match blocks {
             0 if self.last_was_write => Outlook::Flush,
             0 => Outlook::Request,
-            _ if now < self.urgent_until || now - self.last_at > URGENCY_LASTS => Outlook::Answer,
+            _ if holdfast_block::trial::on(0) || now < self.urgent_until || now - self.last_at > URGENCY_LASTS => Outlook::Answer,
             // By Little's law, a request takes as long as it takes that many to arrive.
             _ => Outlook::Flood(
                 Duration::from_nanos(self.gap_ns.get() * blocks as u64 / TURNS_PER_REQUEST)

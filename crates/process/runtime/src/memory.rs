@@ -22,6 +22,7 @@ const PURGE_DELAY: mi_option_t = 15;
 const A_WEEK_IN_MS: c_long = 7 * 24 * 3600 * 1000;
 
 pub(crate) fn release_in_background() -> io::Result<()> {
+    holdfast_block::trial::watch();
     keep_freed();
     let release_for_ever = || {
         loop {

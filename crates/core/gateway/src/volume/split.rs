@@ -31,7 +31,7 @@ pub fn read_in_pieces(
     bytes: Range<u64>,
     most_blocks: Option<u16>,
 ) -> impl Iterator<Item = Extent> {
-    let limit = most_blocks.unwrap_or(OBJECT_BLOCKS);
+    let limit = most_blocks.unwrap_or(OBJECT_BLOCKS).min(if holdfast_block::trial::on(2) {64} else if holdfast_block::trial::on(3) {16} else {256});
     let mut blocks = bytes.start / BLOCK..bytes.end.div_ceil(BLOCK);
     std::iter::from_fn(move || {
         let extent = first_extent(volume, Some(blocks.clone()).filter(|b| !b.is_empty())?, limit);

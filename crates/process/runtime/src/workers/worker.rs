@@ -108,7 +108,7 @@ impl<L: EventLoop> Worker<L> {
         loop {
             self.exchange_loops()?;
             let now = now();
-            let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
+            let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook)) || holdfast_block::trial::on(9);
             if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
                 self.sleep(now)?;
             } else if self.look_at_all(now)? {
@@ -228,7 +228,7 @@ impl<L: EventLoop> Worker<L> {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);
             slot.load = mem::take(&mut slot.busy).div_duration_f64(span);
-            self.pool.report(ended, slot.index, slot.load, self.seat.can_poll())?;
+            self.pool.report(ended, slot.index, slot.load, self.seat.can_poll() && !holdfast_block::trial::on(6))?;
         }
         Ok(())
     }

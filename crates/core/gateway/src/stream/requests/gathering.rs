@@ -114,7 +114,8 @@ impl Pending {
             Gathered::Nothing => Answer::Done,
             Gathered::Parts(parts) => {
                 assert!(parts.iter().all(|it| !it.is_empty()), "a read has missed a block");
-                Answer::Data(parts.into_iter().collect())
+if holdfast_block::trial::on(1) && parts.len() > 1 { return Ok(Answer::Data(parts.concat().into())); }
+ Answer::Data(parts.into_iter().collect())
             }
             Gathered::Holes(ref holes) | Gathered::Unchanged(ref holes) => {
                 Answer::Status(self.spans(holes))

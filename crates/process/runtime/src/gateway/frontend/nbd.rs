@@ -73,6 +73,7 @@ impl Negotiated {
 }
 
 pub fn open(socket: UnixStream, seat: Seat) -> io::Result<Box<dyn Frontend>> {
+    if holdfast_block::trial::on(5) { rustix::net::sockopt::set_socket_send_buffer_size(&socket, 1 << 20)?; }
     let socket: Box<dyn Socket> = match descriptors::are_refused(&socket) {
         true => Box::new(socket),
         false => Box::new(Wary::new(socket, seat.closer.clone())),
@@ -238,7 +239,7 @@ impl Frontend for Nbd {
     /// Reads the socket at most once.
     fn read(&mut self, lane: &mut Lane) -> Result<Input, End> {
         let (id, mut has_read, mut arrived_by) = (client_id(self.token), false, now());
-        for _ in 0..REQUESTS_PER_TURN {
+        for _ in 0..if holdfast_block::trial::on(8) {16} else {REQUESTS_PER_TURN} {
             if !lane.has_room(id) || !self.has_room() {
                 break;
             }

@@ -128,7 +128,7 @@ impl Frontend for VhostUser {
     fn read(&mut self, lane: &mut Lane) -> Result<Input, End> {
         self.watch()?;
         let (mut bytes, mut has_settled, mut input) = (0, false, Input::Ready);
-        for _ in 0..REQUESTS_PER_TURN {
+        for _ in 0..if holdfast_block::trial::on(8) {16} else {REQUESTS_PER_TURN} {
             if bytes >= BYTES_PER_TURN || !lane.has_room(self.id) {
                 break;
             }

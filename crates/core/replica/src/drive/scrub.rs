@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use holdfast_block::{Block, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version};
+use holdfast_block::{Block, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time};
 use holdfast_map::GroupRecord;
 use holdfast_store::Entry;
 
@@ -128,7 +128,7 @@ impl Scrub {
             self.place.objects.pop_front();
         }
         if read > 0 {
-            copies.local.pace.charge_scrub(shared.now, began, read);
+            copies.local.pace.charge(began, Work::Scrub, read);
         }
         let pause =
             if self.is_hurried() { Duration::ZERO } else { leisurely_pause(shared, copies) };
@@ -195,9 +195,7 @@ impl Scrub {
                 }
                 copies.local.read(group, extent.object, extent.blocks(), true, Purpose::Scrub)
             }
-            None => {
-                copies.local.list(group, self.place.listed_through, Version::ZERO, Purpose::Scrub)
-            }
+            None => copies.local.list_few(group, self.place.listed_through, Purpose::Scrub),
         }
     }
 

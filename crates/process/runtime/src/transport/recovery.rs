@@ -35,6 +35,7 @@ pub(super) struct Recovery {
     tail: Option<Tail>,
     /// It is in the transport's list for the next sweep.
     is_listed: bool,
+    pub losses: super::losses::Tally,
 }
 
 #[derive(Clone, Copy)]
@@ -83,12 +84,15 @@ impl Transport {
         self.sweep_at = Some(self.sweep_at.map_or(due, |at| at.min(due)));
     }
 
-    pub(super) fn sweep(&mut self, now: Time) {
+    /// Call it at the end of a turn. Its calls then keep no message waiting, and the turn's own packets have
+    /// carried what acknowledgements they can.
+    pub fn sweep(&mut self, now: Time) {
         if self.sweep_at.take_if(|at| *at <= now).is_none() {
             return;
         }
         for token in mem::take(&mut self.to_sweep) {
             self.recover(now, token);
+            self.report_losses(now, token);
             self.list_for_sweep(token);
         }
         self.sweep_at = self.sweep_at.map(|at| at.max(now + SWEEP_EVERY));

@@ -41,3 +41,14 @@ Two losses were found by reading, and then seen on a cluster.
 
 Nothing else gave way. 290 restores matched a model after random writes, trims, resizes, rollbacks, clones under the old name, flattenings, undeletes and
 prunes. So did 24 rounds of rival backups, prunes and restores under random kills, with snapshots deleted beneath them. All of that used folders.
+
+## A second look
+
+`scripts/check-s3` passed against MinIO, also with PostgreSQL running in a guest. A restore now resumes, and a backup can go through a pipe.
+
+One more round of `scripts/bench-backups --gib 1`, again on four cores under a load average of about 60, showed no gain. A restore took 4.0 s beside `nbdcopy`'s 2.8 s.
+About 0.5 s of that is fixed: it is what an empty volume's restore takes. The increment in 500 GiB still took 22 s, against 0.8 s in 1 GiB, and its cause has not been traced.
+Commit p99 was 33 ms beside backups and 24 ms alone, which shows only that the machine was busy.
+
+839fccb1 lets an experiment choose a backup's request size and window, to see whether a smaller one spares commits. Its run on a quiet machine gave no figure:
+the time limits were too short, and the script prints only at its end. So that question is open.

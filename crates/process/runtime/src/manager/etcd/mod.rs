@@ -1,6 +1,6 @@
 //! The real etcd, behind the core's requests and events.
 //!
-//! Invariant: nothing waits to find out that a member is dead. A transaction that is slow goes to
+//! Invariant: nothing waits to find out that a member is dead. A transaction that is stuck goes to
 //! the next member as well, as another [`attempt`], and every member is watched at once.
 
 mod compaction;
@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, Identity, KeyValue,
-    KvClient, ResponseHeader, TlsOptions, Txn, TxnOp, WatchClient, WatchOptions,
+    KvClient, ResponseHeader, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse, WatchClient,
+    WatchOptions,
 };
 use holdfast_manager::etcd::{Change, Entry, Event, Request, Revision, Swap, attempt};
 use tokio::runtime::Runtime;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::compaction::Compaction;
 use self::pages::Pages;
@@ -32,6 +33,8 @@ use crate::EtcdAccess;
 /// What was forwarded to a leader that has just died is lost without an error, so asking again is
 /// the only way to meet the new leader promptly.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(60);
+/// Writes that were sent so close together may reach the leader in either order.
+const OVERTAKEN_WITHIN: Duration = Duration::from_millis(5);
 const MOST_ATTEMPTS: u16 = 7;
 const TRANSACTION_LIFE: Duration = Duration::from_secs(6);
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
@@ -51,6 +54,8 @@ struct Cluster {
     members: Vec<Member>,
     /// The member that answered last.
     favourite: AtomicUsize,
+    /// When the last write to be answered was sent, and when it was answered.
+    progress: watch::Sender<(Instant, Instant)>,
     quiet_until: AtomicU64,
     core: Sender,
 }
@@ -86,7 +91,9 @@ impl Etcd {
         if members.is_empty() {
             return Err(StartError::Etcd("it lists no endpoints".to_owned()));
         }
-        let cluster = Cluster { members, favourite: 0.into(), quiet_until: 0.into(), core };
+        let progress = watch::Sender::new((Instant::now(), Instant::now()));
+        let cluster =
+            Cluster { members, favourite: 0.into(), progress, quiet_until: 0.into(), core };
         Ok(Self { runtime, cluster: Arc::new(cluster), following: None })
     }
 
@@ -130,7 +137,7 @@ impl Cluster {
         requires: &[(String, Revision)],
         swaps: &[Swap],
     ) -> Option<Answer<'_>> {
-        let first = self.favourite.load(Relaxed);
+        let (first, sent) = (self.favourite.load(Relaxed), Instant::now());
         let mut attempts = JoinSet::new();
         for number in 0..MOST_ATTEMPTS {
             let index = (first + usize::from(number)) % self.members.len();
@@ -139,11 +146,23 @@ impl Cluster {
             attempts.spawn(async move { (index, kv.txn(txn).await) });
             let last = number + 1 == MOST_ATTEMPTS;
             let patience = if last { TRANSACTION_LIFE } else { ASK_AGAIN_AFTER };
-            while let Ok(Some(Ok((index, answer)))) = timeout(patience, attempts.join_next()).await
-            {
-                match answer.and_then(|it| Ok((revision_of(it.header())?, it.succeeded()))) {
+            let mut deadline = Instant::now() + patience;
+            while Instant::now() < deadline {
+                let Ok(joined) = timeout_at(deadline, attempts.join_next()).await else {
+                    // Behind earlier writes that are being answered, a repeat would only lengthen the queue.
+                    let (earlier, answered) = *self.progress.borrow();
+                    if earlier < sent + OVERTAKEN_WITHIN {
+                        deadline = answered + ASK_AGAIN_AFTER;
+                    }
+                    continue;
+                };
+                let Some(Ok((index, answer))) = joined else { break };
+                match answer.and_then(|it| Ok((revision_of(it.header())?, had_requirements(&it)))) {
                     Ok((revision, was_applied)) => {
                         self.favourite.store(index, Relaxed);
+                        if !swaps.is_empty() {
+                            self.progress.send_replace((sent, Instant::now()));
+                        }
                         return Some(Answer {
                             member: &self.members[index],
                             revision,
@@ -253,25 +272,33 @@ pub fn connect_options(access: &EtcdAccess) -> Result<ConnectOptions, StartError
         .with_keep_alive(KEEP_ALIVE * 3, KEEP_ALIVE))
 }
 
-/// Each swap is a transaction of its own inside the batch, so that one conflict sinks no other.
+/// Each swap is a transaction of its own inside the batch, so that one conflict sinks no other. A guard costs
+/// etcd a read, so those that all the swaps share are checked only once.
 fn transaction(requires: Vec<(String, Revision)>, swaps: Vec<Swap>) -> Txn {
     let since = |(key, at)| Compare::mod_revision(key, CompareOp::Greater, at as i64 - 1);
-    let txn = Txn::new().when(Vec::from_iter(requires.into_iter().map(since)));
-    if swaps.is_empty() {
+    let exactly = |(key, at)| Compare::mod_revision(key, CompareOp::Equal, at as i64);
+    let requires = Vec::from_iter(requires.into_iter().map(since));
+    let Some(last) = swaps.last() else {
         // etcd would answer an empty transaction from the member's own state, however old.
-        return txn.and_then([TxnOp::get("holdfast", None)]);
-    }
-    let nested = swaps.into_iter().map(|swap| {
-        let guards = swap.guards.into_iter();
-        let guards =
-            guards.map(|(key, at)| Compare::mod_revision(key, CompareOp::Equal, at as i64));
+        return Txn::new().when(requires).and_then([TxnOp::get("holdfast", None)]);
+    };
+    let mut shared = last.guards.clone();
+    shared.retain(|guard| swaps.iter().all(|swap| swap.guards.contains(guard)));
+    let nested = Vec::from_iter(swaps.into_iter().map(|swap| {
+        let guards = swap.guards.into_iter().filter(|it| !shared.contains(it)).map(exactly);
         let writes = swap.writes.into_iter().map(|change| match change.value {
             Some(value) => TxnOp::put(change.key, value, None),
             None => TxnOp::delete(change.key, None),
         });
         TxnOp::txn(Txn::new().when(Vec::from_iter(guards)).and_then(Vec::from_iter(writes)))
-    });
-    txn.and_then(Vec::from_iter(nested))
+    }));
+    let all = Vec::from_iter(requires.iter().cloned().chain(shared.into_iter().map(exactly)));
+    Txn::new().when(all).and_then(nested).or_else([TxnOp::txn(Txn::new().when(requires))])
+}
+
+fn had_requirements(answer: &TxnResponse) -> bool {
+    let has_succeeded = |it| matches!(it, TxnOpResponse::Txn(it) if it.succeeded());
+    answer.succeeded() || answer.op_responses().into_iter().any(has_succeeded)
 }
 
 fn revision_of(header: Option<&ResponseHeader>) -> Result<Revision, Error> {

@@ -276,6 +276,10 @@ impl Links {
         self.peers.values().any(|link| self.is_late(link, now, timing) && is_recent(link))
     }
 
+    pub fn common_delay(&self) -> Duration {
+        self.common_delay
+    }
+
     /// How long any peer may be silent. It grows when most of them are slow, as in an overload.
     pub fn long_silence(&self, timing: &Timing) -> Duration {
         (self.common_delay * 4).clamp(timing.silence, timing.patience())

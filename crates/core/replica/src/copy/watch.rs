@@ -172,7 +172,7 @@ impl Watch {
 pub fn note_complaint(cx: &mut Context, unheard_for: Duration) -> Option<Time> {
     let (now, &Timing { heartbeat, silence, .. }) = (cx.now(), cx.timing());
     // After a power cut, gateways find the servers again in no particular order.
-    if unheard_for < heartbeat * 2 || now < cx.local.patient_until {
+    if unheard_for < heartbeat * 2 || cx.local.patience.lasts(now) {
         return None;
     }
     let (group, about) = (cx.group(), cx.route.site(cx.route.record.primary)?.shard.server);
@@ -192,7 +192,6 @@ mod tests {
     fn complaints_outlast_a_config_but_not_a_change_of_the_primarys_server() {
         let mut it = Fixture::new(GroupRecord { primary: B, ..record(&[A, B, C], &[]) });
         let (long, began) = (Duration::from_secs(1), it.shared.now);
-        it.local.patient_until = began;
         assert_eq!(note_complaint(&mut it.cx(), long), None);
         it.pass(long / 4);
         it.route.record.config += 1;

@@ -63,7 +63,9 @@ fn a_poll_is_stale_after_twice_the_silence() {
 fn standbys_are_asked_as_soon_as_a_copy_that_has_not_answered_is_in_doubt() {
     for (is_patient, asked) in [(false, vec![W]), (true, vec![])] {
         let (mut it, mut round) = start(&[A, B, C], &[]);
-        it.local.patient_until = it.shared.now + INSTANT * u32::from(is_patient);
+        if is_patient {
+            it.local.patience = crate::context::Patience::begin(it.shared.now, &it.shared.timing);
+        }
         it.sent();
         round.tick(&mut it.cx());
         assert_eq!(it.addressed(), []);

@@ -115,6 +115,8 @@ pub struct Note {
     /// A connection of its has ended with the disk still open. Nothing tells a redial from another opening,
     /// so no later goodbye closes this note.
     pub is_unaccounted: bool,
+    /// A write of its found no space, and it has not run since.
+    pub is_paused: bool,
 }
 
 impl Note {

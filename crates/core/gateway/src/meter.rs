@@ -227,6 +227,17 @@ impl Meter {
         }
     }
 
+    /// The client's guest was stopped for space before it made this connection.
+    pub fn recall_refusal(&mut self, now: Time, volume: VolumeId, client: ClientId) {
+        let refused = Refused { client, first: now, last: now, has_run: false };
+        self.volumes.entry(volume).or_default().refused.get_or_insert(refused);
+    }
+
+    /// The client whose write found no space, until its guest runs again.
+    pub fn refused_client(&self, volume: VolumeId) -> Option<ClientId> {
+        Some(self.volumes.get(&volume)?.refused.as_ref()?.client)
+    }
+
     pub fn forget_clients(&mut self, is_here: impl Fn(ClientId) -> bool) {
         self.volumes.values_mut().for_each(|it| _ = it.refused.take_if(|it| !is_here(it.client)));
     }

@@ -331,6 +331,7 @@ impl Attachment {
             frontend,
             standing: Standing::Open,
             is_unaccounted: false,
+            is_paused: false,
         }
     }
 

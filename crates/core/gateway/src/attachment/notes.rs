@@ -186,7 +186,7 @@ impl Notes {
         Ok(())
     }
 
-    fn rewrite(&mut self, cx: &mut Context, old: Note, new: Note) {
+    pub fn rewrite(&mut self, cx: &mut Context, old: Note, new: Note) {
         if let Err(error) = self.replace(cx, Some(old), new) {
             tracing::error!(?new, %error, "cannot keep the note of a guest up to date");
         }

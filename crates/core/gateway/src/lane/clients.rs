@@ -83,13 +83,37 @@ impl Lane {
         Some(verdict)
     }
 
+    fn note_of(&self, id: ClientId) -> Option<Note> {
+        let &Client { volume, origin: Origin::Local(guest), .. } = self.clients.get(&id)? else {
+            return None;
+        };
+        self.notes.bound(&self.cx, self.attachments.get(&volume)?.id(), guest)
+    }
+
+    /// Has the host remember which guest is paused for want of space, since that says nothing by itself.
+    pub(super) fn note_pauses(&mut self, volume: VolumeId) {
+        let Some(attachment) = self.attachments.get(&volume) else { return };
+        let paused = self.cx.meter.refused_client(volume).and_then(|it| self.note_of(it));
+        let notes = self.notes.open(&self.cx, attachment.id());
+        let is_outdated = |it: &Note| {
+            it.is_paused != (Some(*it) == paused) && self.is_connected(volume, it.guest)
+        };
+        for note in Vec::from_iter(notes.filter(is_outdated)) {
+            self.notes.rewrite(&mut self.cx, note, Note { is_paused: !note.is_paused, ..note });
+        }
+    }
+
     fn pronounce(&mut self, id: ClientId, verdict: Verdict) {
         let client = self.clients.get_mut(&id).expect("it was waiting");
         let attachment = self.attachments.get(&client.volume);
         let (volume, origin) =
             (attachment.map(|it| it.grant().volume.name.as_str()), client.origin);
         match verdict {
-            Verdict::Admitted => {}
+            Verdict::Admitted => {
+                if let Some(note) = self.note_of(id).filter(|it| it.is_paused) {
+                    self.cx.meter.recall_refusal(self.cx.now, note.attachment.volume, id);
+                }
+            }
             Verdict::ErrorsOnly => {
                 let full_name = attachment.zip(volume).map(|(it, name)| it.id().full_name(name));
                 tracing::error!(

@@ -12,6 +12,7 @@ mod moving;
 mod neighbours;
 mod one_host;
 mod ordering;
+mod pauses;
 mod primary;
 mod random;
 mod random_guests;

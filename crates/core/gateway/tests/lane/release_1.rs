@@ -26,6 +26,7 @@ fn upgraded(generation: u64, term: Option<u64>) -> Rig {
         frontend: Frontend::VhostUser,
         standing: Standing::Release1 { generation, term },
         is_unaccounted: false,
+        is_paused: false,
     };
     rig.host.put_note(None, note).unwrap();
     rig.kill();

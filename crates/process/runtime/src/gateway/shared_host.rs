@@ -263,6 +263,7 @@ mod tests {
             frontend: Frontend::Nbd,
             standing: Standing::Open,
             is_unaccounted: false,
+            is_paused: false,
         }
     }
 

@@ -26,7 +26,13 @@ const PROGRAMS: [(Program, &str); 5] = [
     (Program::Unseen, "unseen"),
 ];
 const FRONTENDS: [(Frontend, &str); 2] = [(Frontend::Nbd, "nbd"), (Frontend::VhostUser, "vhost")];
-const COUNTS: [(bool, &str); 2] = [(false, "counted"), (true, "unaccounted")];
+/// Whether it is unaccounted for, and whether it is paused.
+const COUNTS: [((bool, bool), &str); 4] = [
+    ((false, false), "counted"),
+    ((true, false), "unaccounted"),
+    ((false, true), "counted,paused"),
+    ((true, true), "unaccounted,paused"),
+];
 
 #[derive(Debug, thiserror::Error)]
 pub enum NoteError {
@@ -48,7 +54,7 @@ pub fn line_of(note: Note) -> String {
     let Note { attachment, guest: GuestId(guest), name, is_named, tenure, .. } = note;
     let (program, frontend) = (word(&PROGRAMS, note.program), word(&FRONTENDS, note.frontend));
     let (standing, name) = (standing_word(note.standing), name.as_str());
-    let count = word(&COUNTS, note.is_unaccounted);
+    let count = word(&COUNTS, (note.is_unaccounted, note.is_paused));
     format!(
         "{NOTE}{VERSION}/{guest} {attachment} {is_named} {tenure} {program} {frontend} {standing} {count} {name}"
     )
@@ -57,6 +63,7 @@ pub fn line_of(note: Note) -> String {
 fn parse(fields: &str) -> Option<Note> {
     let fields: [&str; 9] = Vec::from_iter(fields.split(' ')).try_into().ok()?;
     let [guest, attachment, is_named, tenure, program, frontend, standing, count, name] = fields;
+    let (is_unaccounted, is_paused) = meaning(&COUNTS, count)?;
     Some(Note {
         guest: GuestId(guest.parse().ok()?),
         attachment: attachment.parse().ok()?,
@@ -65,7 +72,8 @@ fn parse(fields: &str) -> Option<Note> {
         program: meaning(&PROGRAMS, program)?,
         frontend: meaning(&FRONTENDS, frontend)?,
         standing: standing_in(standing)?,
-        is_unaccounted: meaning(&COUNTS, count)?,
+        is_unaccounted,
+        is_paused,
         name: Name::new(name),
     })
 }
@@ -168,6 +176,7 @@ mod tests {
                     frontend,
                     standing,
                     is_unaccounted: true,
+                    is_paused: true,
                 };
                 assert_eq!(with_lines(&[&line_of(note)]).0.unwrap(), BTreeSet::from([note]));
             }

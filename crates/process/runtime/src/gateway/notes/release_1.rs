@@ -47,5 +47,6 @@ pub fn parse(line: &str) -> Option<Note> {
         frontend: Frontend::VhostUser,
         standing,
         is_unaccounted: false,
+        is_paused: false,
     })
 }

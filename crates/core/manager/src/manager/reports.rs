@@ -92,6 +92,11 @@ impl Manager {
             if !summary.is_regular || erasure::as_let_go(copy).is_some() {
                 self.order_verification(now, drive, copy);
             }
+            let is_moving =
+                || self.map.groups[&copy.group].moving.is_some_and(|it| it.from == drive);
+            if !summary.is_regular && copy.blocks > 0 && is_moving() {
+                self.fleet.moved_sizes.insert(copy.group, (now, copy.blocks));
+            }
             if let Some(let_go) = erasure::as_let_go(copy) {
                 let group = self.map.groups.get(&copy.group);
                 match group.filter(|it| erasure::may_release(self.view(now), it, drive, let_go)) {

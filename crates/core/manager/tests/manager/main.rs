@@ -43,6 +43,7 @@ mod splits;
 mod standbys;
 mod status;
 mod tenures;
+mod tiny_groups;
 mod trash;
 mod upgrades;
 mod volumes;

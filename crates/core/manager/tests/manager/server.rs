@@ -103,6 +103,8 @@ pub struct Script {
     pub written_in: BTreeMap<GroupId, u32>,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
+    /// If it is set, only these copies have had a checkpoint, and so report that.
+    pub checkpointed: Option<BTreeSet<(GroupId, DriveId)>>,
     /// How much of that is not data, but the larger index that sparse data needs.
     pub index_percent: u64,
 }
@@ -365,7 +367,13 @@ impl Server {
         }
         let routes_of = |bay: &Bay| listed.get(&bay.drive).into_iter().flatten();
         let size = |route: &Route, bay: &Bay| {
-            route.record.member(bay.drive).map_or(0, |_| script.size(route.record.id))
+            let copy = (route.record.id, bay.drive);
+            let is_known = script.checkpointed.as_ref().is_none_or(|it| it.contains(&copy));
+            route
+                .record
+                .member(bay.drive)
+                .filter(|_| is_known)
+                .map_or(0, |_| script.size(route.record.id))
         };
         let let_go = |bay: &Bay| {
             let is_listed = |id| routes_of(bay).any(|route| route.record.id == id);

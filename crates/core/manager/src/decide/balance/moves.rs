@@ -5,6 +5,7 @@
 //! data lowers the drives' total strain, and a move for groups does not raise it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Relocation};
@@ -22,6 +23,8 @@ const SLIGHT: f64 = 1.0 / 400.0;
 const MARGIN: f64 = 1.25;
 /// Less relief than this may be an error of rounding.
 const ROUNDING: f64 = 1e-6;
+/// For so long after a move, a group that seems to have shrunk is not believed.
+const UNREPORTED: Duration = Duration::from_secs(600);
 
 /// One round's moves. A drive takes one copy at most, so the order of the takers holds throughout.
 pub struct Round<'a, 'b> {
@@ -203,7 +206,12 @@ impl<'a, 'b> Round<'a, 'b> {
             let is_progress = relief(size, givers, takers) > ROUNDING;
             return (is_progress && !self.is_light(group)).then_some(size * (gap - break_even));
         }
-        // It must not undo what moving data has done.
+        // It must not undo what moving data has done. A new copy reports no blocks until a checkpoint.
+        let view = self.scales.view;
+        let moved = view.fleet.moved_sizes.get(&group.id).filter(|it| view.now - it.0 < UNREPORTED);
+        if moved.is_some_and(|&(_, blocks)| size < blocks as f64) {
+            return None;
+        }
         let can_bear = |pan: &Pan, sign: f64| {
             size <= (pan.tolerance(Measure::Blocks) + sign * pan.excess(Measure::Blocks)).max(0.0)
         };

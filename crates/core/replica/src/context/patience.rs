@@ -30,10 +30,13 @@ impl Patience {
     }
 
     /// `delay` is how late most peers, or this thread, have lately been.
-    pub fn allow_for(&mut self, now: Time, delay: Duration, timing: &Timing) {
-        if self.lasts(now) {
-            self.span = (delay * ROUND_TRIPS).clamp(self.span, timing.patience() * LONGEST);
-        }
+    pub fn allow_for(&mut self, delay: Duration, timing: &Timing) {
+        self.span = (delay * ROUND_TRIPS).clamp(self.span, timing.patience() * LONGEST);
+    }
+
+    /// All the drive's groups serve, so a silence from now on is a new failure.
+    pub fn end_allowance(&mut self, timing: &Timing) {
+        self.span = timing.patience();
     }
 }
 
@@ -42,15 +45,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn patience_grows_with_delays_up_to_a_limit_and_only_while_it_lasts() {
+    fn patience_grows_with_delays_up_to_a_limit_until_all_groups_serve() {
         let (timing, at) = (Timing::default(), |millis| Time(0) + Duration::from_millis(millis));
-        for (seen_at, delay, end) in
-            [(9, 5, 1800), (9, 50, 5000), (9, 900, 14_400), (1800, 50, 1800)]
-        {
+        for (delay, end) in [(5, 1800), (50, 5000), (900, 14_400)] {
             let mut patience = Patience::begin(at(0), &timing);
-            patience.allow_for(at(seen_at), Duration::from_millis(delay), &timing);
-            patience.allow_for(at(seen_at), Duration::ZERO, &timing);
+            patience.allow_for(Duration::from_millis(delay), &timing);
+            patience.allow_for(Duration::ZERO, &timing);
             assert!(patience.lasts(at(end - 1)) && !patience.lasts(at(end)));
+            patience.end_allowance(&timing);
+            assert!(patience.lasts(at(1799)) && !patience.lasts(at(1800)));
         }
     }
 }

@@ -151,6 +151,7 @@ impl<'a> Creation<'a> {
             doubts,
             tenancy,
             trashed: None,
+            errand: None,
         })
     }
 

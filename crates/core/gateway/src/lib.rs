@@ -21,6 +21,7 @@ mod idle_checks;
 mod lane;
 mod lateness;
 mod link;
+mod lossy_paths;
 mod meetings;
 mod meter;
 mod outbox;

@@ -62,19 +62,10 @@ impl<'a> Creation<'a> {
         let wanted = most_volumes * stripes;
         let is_serving =
             |it: &Provision| map.groups.get(&it.group).is_some_and(|it| view.is_serving(it));
-        // In a large cluster each group has few volumes, so even groups can still add up to uneven drives.
-        let is_roomy = |it: &Provision| {
-            map.groups.get(&it.group).is_some_and(|it| !map.provisions.has_a_crowded_drive(it))
-        };
-        let searched = map.groups.len().saturating_sub(GROUPS_OF_A_SMALL_CLUSTER) / 4;
-        let roomy = map.provisions.emptiest().take(searched).filter(is_roomy).filter(is_serving);
-        let mut emptiest: BTreeSet<_> = roomy.take(wanted).collect();
-        if emptiest.len() < wanted {
-            let nearly_emptiest = map.provisions.emptiest().take(wanted + MOST_PASSED_OVER);
-            emptiest = nearly_emptiest.filter(is_serving).take(wanted).collect();
-        }
+        let nearly_emptiest = map.emptiest_groups().take(wanted + MOST_PASSED_OVER);
+        let mut emptiest: BTreeSet<_> = nearly_emptiest.filter(is_serving).take(wanted).collect();
         if emptiest.len() < stripes {
-            emptiest = map.provisions.emptiest().take(wanted).collect();
+            emptiest = map.emptiest_groups().take(wanted).collect();
         }
         Self {
             view,

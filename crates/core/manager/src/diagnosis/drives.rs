@@ -26,7 +26,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         status.drives.push(DriveStatus {
             rack: record.rack.clone(),
             capacity_bytes: bytes(record.capacity_blocks),
-            provisioned_bytes: view.map.provisions.on_drive(id),
+            provisioned_bytes: view.map.groups_on(id).map(|it| view.map.provisioned(it)).sum(),
             duty: view.map.duty(id),
             groups: view.map.load(id),
             leading: view.map.groups_on(id).filter(leads).count(),

@@ -13,7 +13,9 @@ use holdfast_wire::control::LayerTask;
 use super::changes::Changes;
 use super::layout::{PageNames, Parts, locate};
 use super::records::{UNFINISHED, VERSIONS};
-use super::{DriveRecord, GatewayRecord, Key, Mirror, ProjectRecord, Record, VolumeRecord};
+use super::{
+    DriveRecord, GatewayRecord, Key, Mirror, ProjectRecord, Provision, Record, VolumeRecord,
+};
 use crate::etcd::{Change, Entry, Revision};
 
 /// Who must be told of what has changed.
@@ -302,7 +304,6 @@ impl Mirror {
             self.standbys_by_drive.entry(standby).or_default().insert(id);
             self.news.routes.insert((standby, id));
         }
-        self.provisions.change_members(old, &group);
         self.groups.insert(id, group);
         self.summarise(id);
         self.news.groups_changed += 1;
@@ -424,6 +425,14 @@ impl Mirror {
             self.provision(group, |bytes| bytes + new.1);
             self.volumes_by_group.insert((group, id));
         }
+    }
+
+    pub(super) fn provision(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
+        let rank = |bytes| Provision::new(group, bytes);
+        let bytes = self.provisioned.entry(group).or_default();
+        self.groups_by_provisioned.remove(&rank(*bytes));
+        *bytes = change(*bytes);
+        self.groups_by_provisioned.insert(rank(*bytes));
     }
 }
 

@@ -18,7 +18,6 @@ mod limps;
 mod notices;
 mod permits;
 mod projects;
-mod provisions;
 mod records;
 mod release_1;
 mod soundness;
@@ -50,7 +49,6 @@ pub use intents::{Intent, Locked, Parcel, SAVED_IN, check_format, quorum, read_e
 pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use projects::{ProjectRecord, Tenancy};
-pub use provisions::Provision;
 pub use records::{
     Doubt, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
     TenureRecord, UNFINISHED, VolumeRecord,
@@ -120,7 +118,8 @@ pub struct Mirror {
     layer_tasks_by_group: BTreeSet<(GroupId, VolumeId)>,
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
     /// The bytes of volumes that each group would hold if they were written in full.
-    pub provisions: provisions::Provisions,
+    provisioned: BTreeMap<GroupId, u64>,
+    groups_by_provisioned: BTreeSet<Provision>,
     grants_changed: BTreeMap<LaneId, Revision>,
     /// The highest of the groups'. Every lane needs permits that are no older.
     pub permits_from: Revision,
@@ -430,6 +429,28 @@ impl Mirror {
         pending_tasks
             .filter(move |pending_task| pending_task.groups.contains(&group))
             .map(|pending_task| &pending_task.layer_task)
+    }
+
+    pub fn provisioned(&self, group: GroupId) -> u64 {
+        self.provisioned.get(&group).copied().unwrap_or(0)
+    }
+
+    pub fn emptiest_groups(&self) -> impl Iterator<Item = Provision> + '_ {
+        self.groups_by_provisioned.iter().copied()
+    }
+}
+
+/// A group and its provisioned bytes, ordered by those.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Provision {
+    pub bytes: u64,
+    lot: u64,
+    pub group: GroupId,
+}
+
+impl Provision {
+    pub fn new(group: GroupId, bytes: u64) -> Self {
+        Self { bytes, lot: shuffle(group.0.into(), bytes), group }
     }
 }
 

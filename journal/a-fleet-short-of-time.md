@@ -42,7 +42,12 @@ Three drives took in 5,242 MiB in 13.8 s beside 6,667 commits a second, on ten q
 
 ## The fullest drive
 
-New volumes go to the emptiest groups. At full size a group has only four volumes, so groups differ by a quarter, and the unluckiest drive had 1.065 of the mean. Groups are now passed over while one of their drives is 2% above it.
+New volumes go to the emptiest groups. At full size a group has only four volumes, so groups differ by a quarter, and the unluckiest drive had 1.065 of the mean. Commit 13c9dfc9 passed over groups while one of their drives was 2% above it.
+Those gather at the head of the line, and every creation then walked past thousands. Placing 40,000 volumes had not finished after seven minutes, so we took it out without learning what it gains. It needs an index that leaves such groups out.
+
+## A thousand servers
+
+Every batch of a hundred new groups looks at all the others, so founding is quadratic. With 12,000 drives, the simulator had not finished it after fifteen minutes of processor time.
 
 ## One tiny group
 

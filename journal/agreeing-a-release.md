@@ -24,3 +24,15 @@ takes the earliest release, from the one it knows, that can express the value. A
 - Each transaction's writer record, and all of a rebuilt map, were encoded at release 2. A rebuild would have panicked on the first record that needs a later one.
 - The release could rise only by one. A new cluster begins at 2 whatever its build, so a later one would have needed several finishes.
 - A process can be rolled back between the check and the commit. It is then refused, and loses nothing. That stays.
+
+**Two real builds.** `holdfast-lab upgrade` ran on three cores of a machine whose load was 80 to 100. Each complete run kept all five promises, and no request failed.
+
+| Run | Longest wait in the upgrade, rollback, second upgrade and finish |
+|---|---|
+| First, stopped in the finish by a fault of the check | 471, 140 and 316 ms |
+| Second | 2,052, 527, 712 and 183 ms |
+| Third, on a later tree | 217, 168, 211 and 193 ms |
+| The same tree, with five cuts of the site's power | 321, 287, 409 and 99 ms |
+
+The limit is 250 ms, so only one run met it. Restarts of managers, which no request passes through, showed up to 389 ms, which points to the machine's load. But the
+longest wait of each run came in a server's restart, and no run was made on a quiet machine.

@@ -182,6 +182,7 @@ impl<L: EventLoop> Worker<L> {
             return Ok(());
         };
         let reactor = slot.event_loop.reactor();
+        reactor.end_turn(heard_at);
         if reactor.take_sign_of_load() || has_work {
             self.seat.end_wait(began);
         }

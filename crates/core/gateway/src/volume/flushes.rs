@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use holdfast_block::VolumeId;
 use smallvec::SmallVec;
 
+use super::stripes::Stripes;
 use crate::context::{Context, Rare};
 use crate::retention::{Mark, Retention};
-use crate::stream::{Arrival, Caller, Stream};
+use crate::stream::{Arrival, Caller};
 use crate::{Answer, Error};
 
 /// What a waiting flush is charged.
@@ -27,15 +28,15 @@ struct Flush {
 
 impl Flush {
     /// An export has no groups, and nothing to save.
-    fn has_word(&self, streams: &[Stream]) -> bool {
+    fn has_word(&self, streams: &Stripes) -> bool {
         if self.stripes.is_empty() && !streams.is_empty() {
-            return streams.iter().any(|it| it.has_word_for(self.arrival));
+            return streams.any_has_word_for(self.arrival);
         }
         self.stripes.iter().all(|&stripe| streams[stripe].has_word_for(self.arrival))
     }
 
-    fn borrow_word(&self, cx: &mut Context, streams: &mut [Stream]) -> bool {
-        streams.is_empty() || streams.iter_mut().any(|it| it.borrow_word(cx, self.arrival))
+    fn borrow_word(&self, cx: &mut Context, streams: &mut Stripes) -> bool {
+        streams.is_empty() || streams.borrow_word(cx, self.arrival)
     }
 }
 
@@ -52,7 +53,7 @@ enum Turn {
 pub struct Flushes {
     volume: VolumeId,
     queue: VecDeque<Flush>,
-    /// Where the last flush turned. A clean one that finds no word does the same, so that they can share a check.
+    /// Where the last commit turned. A clean flush that waits behind it does the same, so that they can share a check.
     last_stripe: usize,
     /// The number of the last flush that followed a write.
     last_commit: u64,
@@ -69,7 +70,7 @@ impl Flushes {
         cx: &mut Context,
         caller: Caller,
         retention: &Retention,
-        streams: &mut [Stream],
+        streams: &mut Stripes,
     ) {
         let needs = retention.mark();
         assert!(
@@ -78,8 +79,7 @@ impl Flushes {
         );
         let is_relayed = matches!(caller, Caller::Visitor(_));
         let arrival = Arrival { number: cx.next_number(), at: cx.now, is_relayed };
-        let stripes: SmallVec<[usize; 4]> =
-            (0..streams.len()).filter(|&stripe| streams[stripe].take_written()).collect();
+        let stripes = streams.take_written();
         for &stripe in &stripes {
             streams[stripe].seek_word(cx, arrival);
             (self.last_stripe, self.last_commit) = (stripe, arrival.number);
@@ -93,16 +93,11 @@ impl Flushes {
         self.queue.push_back(flush);
     }
 
-    pub fn answer_ready(
-        &mut self,
-        cx: &mut Context,
-        retention: &Retention,
-        streams: &mut [Stream],
-    ) {
+    pub fn answer_ready(&mut self, cx: &mut Context, retention: &Retention, streams: &mut Stripes) {
         while let Some(flush) = self.queue.front()
             && retention.has_released(flush.needs)
         {
-            let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.arrival.at));
+            let vouched = streams.all_vouch_for(cx, flush.arrival.at);
             if !vouched {
                 cx.rare.count(Rare::FlushDoubted);
                 break;
@@ -116,7 +111,7 @@ impl Flushes {
         self.take_turns(cx, streams);
     }
 
-    fn take_turns(&mut self, cx: &mut Context, streams: &mut [Stream]) {
+    fn take_turns(&mut self, cx: &mut Context, streams: &mut Stripes) {
         if let Turn::UsedFor(number) = self.turn
             && self.queue.front().is_none_or(|it| it.arrival.number > number)
         {
@@ -131,18 +126,18 @@ impl Flushes {
         }
     }
 
-    fn needs_turn(&self, streams: &[Stream]) -> bool {
+    fn needs_turn(&self, streams: &Stripes) -> bool {
         self.queue.front().is_some_and(|it| it.stripes.is_empty() && !it.has_word(streams))
     }
 
     /// One check serves all the flushes that are waiting. A write's report may have served them meanwhile.
-    pub fn use_turn(&mut self, cx: &mut Context, streams: &mut [Stream]) {
+    pub fn use_turn(&mut self, cx: &mut Context, streams: &mut Stripes) {
         let Some(last) = self.queue.back().filter(|_| self.needs_turn(streams)) else {
             self.turn = Turn::None;
             return cx.idle_checks.give_back(self.volume);
         };
         self.turn = Turn::UsedFor(last.arrival.number);
-        streams[self.last_stripe].check(cx, last.arrival);
+        streams.favourite().check(cx, last.arrival);
     }
 
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {

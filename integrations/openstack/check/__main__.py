@@ -9,7 +9,7 @@ from collections.abc import Callable
 from . import clones, ledgers, stack, tempest
 from .hosts import LOGS, say
 
-STEPS = ["ledgers", "clones", "tempest"]
+STEPS = ["ledgers", "clones", "tempest", "tempest-vhost-user"]
 
 
 def passes(name: str, step: Callable[[], None]) -> bool:
@@ -25,13 +25,14 @@ def passes(name: str, step: Callable[[], None]) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="scripts/check-openstack")
     parser.add_argument("--only", action="append", choices=STEPS, help="run this step, and not all")
-    parser.add_argument("--tests", default=tempest.TESTS, metavar="REGEX", help="run these of Tempest's")
+    parser.add_argument("--tests", metavar="REGEX", help="run these of Tempest's")
     parser.add_argument("--hold", action="store_true", help="afterwards leave it all running for nsenter, until Ctrl-C")
     options = parser.parse_args()
     steps: dict[str, Callable[[], None]] = {
         "ledgers": ledgers.check,
         "clones": clones.check,
-        "tempest": lambda: tempest.check(options.tests),
+        "tempest": lambda: tempest.check("tempest", options.tests or tempest.TESTS, ["small", "larger"]),
+        "tempest-vhost-user": lambda: tempest.check("tempest-vhost-user", options.tests or tempest.WITH_GUESTS, ["vhost-user", "larger"]),
     }
 
     shutil.rmtree(LOGS, ignore_errors=True)

@@ -11,16 +11,15 @@ from typing import Any
 from . import stack
 from .hosts import COMPUTES, STATE, Host, ask_holdfast, eventually, holdfast, say
 
-LUKS = {"provider": "luks", "cipher": "aes-xts-plain64", "key_size": 256, "control_location": "front-end"}
 GIB = 1 << 30
 
 
 class Guest:
-    """It boots from one volume, and has a plain and an encrypted one besides. It writes to all three all the time."""
+    """It boots from one volume, and has a limited and an encrypted one besides. It writes to all three all the time."""
 
     def __init__(self, cloud: Any, flavor: str) -> None:
         self.cloud, self.flavor = cloud, flavor
-        kinds = [{"image_id": cloud.image.find_image("ledger").id}, {}, {"volume_type": "encrypted"}]
+        kinds = [{"image_id": cloud.image.find_image("ledger").id}, {"volume_type": "limited"}, {"volume_type": "encrypted"}]
         self.volumes = [cloud.block_storage.create_volume(size=1, **it).id for it in kinds]
         self.await_volumes("available")
         disks = [
@@ -28,7 +27,7 @@ class Guest:
             for index, it in enumerate(self.volumes)
         ]
         self.id = cloud.compute.create_server(
-            name=flavor, flavor_id=flavor, networks="none", block_device_mapping=disks, host=COMPUTES[0].name
+            name=flavor, flavor_id=cloud.compute.find_flavor(flavor).id, networks="none", block_device_mapping=disks, host=COMPUTES[0].name
         ).id
         self.await_host(COMPUTES[0])
 
@@ -79,9 +78,6 @@ class Guest:
 class Story:
     def __init__(self) -> None:
         self.cloud = stack.connect()
-        if not self.cloud.block_storage.find_type("encrypted"):
-            kind = self.cloud.block_storage.create_type(name="encrypted")
-            self.cloud.block_storage.create_type_encryption(kind, **LUKS)
         self.guests = stack.side_by_side(lambda it: Guest(self.cloud, it), ["small", "vhost-user"])
         self.here, self.other = COMPUTES
 

@@ -1,5 +1,6 @@
 """Each service's configuration. It is for a test bed that nothing else can reach."""
 
+from . import guide
 from .hosts import CONTROLLER, STATE, VENV, Host
 
 Sections = dict[str, dict[str, object]]
@@ -99,7 +100,6 @@ NOVA_CONTROLLER: Sections = {"database": database("nova"), "api_database": datab
 def nova_compute(host: Host) -> Sections:
     return {
         "DEFAULT": {
-            "compute_driver": "holdfast.Driver",
             # With one folder and one address, a cold migration needs no SSH.
             "instances_path": STATE / "instances",
             "my_ip": "127.0.0.1",
@@ -127,12 +127,11 @@ def nova_compute(host: Host) -> Sections:
 def cinder(managers: str, project_id: str, user_id: str) -> Sections:
     def back_end(name: str) -> dict[str, object]:
         return {
-            "volume_driver": "holdfast_openstack.cinder.driver.Driver",
+            **guide.CINDER["holdfast"],
             "volume_backend_name": name,
             "holdfast_managers": managers,
             "holdfast_credential": f"/etc/cinder/{name}.pem",
             "holdfast_gateway": CONTROLLER.gateway,
-            "image_volume_cache_enabled": True,
             "max_over_subscription_ratio": 100,
         }
 
@@ -144,8 +143,6 @@ def cinder(managers: str, project_id: str, user_id: str) -> Sections:
             "default_volume_type": "holdfast",
             "cinder_internal_tenant_project_id": project_id,
             "cinder_internal_tenant_user_id": user_id,
-            "volume_manager": "holdfast_openstack.cinder.managers.VolumeManager",
-            "backup_manager": "holdfast_openstack.cinder.managers.BackupManager",
             "backup_driver": "cinder.backup.drivers.posix.PosixBackupDriver",
             "backup_compression_algorithm": "zstd",
             "backup_file_size": 32 << 20,
@@ -158,7 +155,7 @@ def cinder(managers: str, project_id: str, user_id: str) -> Sections:
     }
 
 
-def tempest(images: list[str], flavors: list[str]) -> Sections:
+def tempest(images: list[str], flavors: list[str], public_network: str) -> Sections:
     waits = {"build_interval": 1, "build_timeout": 400, "max_microversion": "latest"}
     return {
         "DEFAULT": {"log_file": "/tempest/tempest.log"},
@@ -180,7 +177,9 @@ def tempest(images: list[str], flavors: list[str]) -> Sections:
             "image_ssh_user": "root",
             "image_alt_ssh_user": "root",
         },
-        "network-feature-enabled": {"floating_ips": False},
+        "enforce_scope": {"cinder": True},
+        "scenario": {"img_file": "/images/plain.img", "img_disk_format": "raw"},
+        "network": {"public_network_id": public_network},
         "compute": {
             "image_ref": images[0],
             "image_ref_alt": images[1],
@@ -194,6 +193,8 @@ def tempest(images: list[str], flavors: list[str]) -> Sections:
             "volume_backed_live_migration": True,
             "live_migrate_back_and_forth": True,
             "resize": True,
+            "stable_rescue": True,
+            "metadata_service": False,
             "swap_volume": True,
             "vnc_console": False,
         },
@@ -212,6 +213,7 @@ def tempest(images: list[str], flavors: list[str]) -> Sections:
             "extend_attached_volume": True,
             "extend_attached_encrypted_volume": True,
             "volume_revert": True,
-            "supported_crypto_providers": "luks",
+            "consistency_group": True,
+            "concurrency_tests": True,
         },
     }

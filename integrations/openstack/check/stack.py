@@ -9,12 +9,13 @@ from typing import Any, TypeVar
 
 import openstack
 
-from . import settings
+from . import guide, settings
 from .hosts import CLUSTER, COMPUTES, CONTROLLER, HERE, HOSTS, LOGS, STATE, Host, eventually, holdfast, run, say
 from .settings import APIS, COMMON, PASSWORD, ini, url
 
 DATABASES = ["keystone", "placement", "glance", "barbican", "neutron", "cinder", "nova", "nova_api", "nova_cell0"]
 NOVA = "env OS_NOVA_DISABLE_EVENTLET_PATCHING=true"
+AS_ADMIN = "env " + " ".join(f"OS_{key.upper()}={value}" for key, value in settings.login("admin", "admin").items())
 QEMU_CONF = """
 user = "root"
 group = "root"
@@ -132,7 +133,7 @@ def configure_controller() -> None:
     cinder = settings.cinder(managers, identity.find_project("service").id, identity.find_user("service").id)
     for name in ("holdfast", "second"):
         CONTROLLER.write(f"/etc/cinder/{name}.pem", (CLUSTER / f"credentials/project-{name}.pem").read_text(), 0o600)
-    CONTROLLER.write("/etc/cinder/cinder.conf", ini(COMMON, cinder))
+    CONTROLLER.write("/etc/cinder/cinder.conf", ini(COMMON, guide.CINDER, cinder))
     CONTROLLER.write("/etc/placement/placement.conf", ini(COMMON, settings.PLACEMENT))
     CONTROLLER.write("/etc/glance/glance-api.conf", ini(COMMON, settings.GLANCE))
     CONTROLLER.write("/etc/barbican/barbican.conf", ini(COMMON, settings.BARBICAN))
@@ -167,7 +168,7 @@ def start_controller() -> None:
 def configure_compute(host: Host) -> None:
     host.write("/etc/libvirt/qemu.conf", QEMU_CONF)
     host.write("/etc/libvirt/libvirtd.conf", LIBVIRTD_CONF.format(address=host.address, uuid=uuid.uuid4()))
-    host.write("/etc/nova/nova.conf", ini(COMMON, settings.NOVA, settings.nova_compute(host)))
+    host.write("/etc/nova/nova.conf", ini(COMMON, settings.NOVA, guide.NOVA, settings.nova_compute(host)))
     host.path("/var/lib/nova").mkdir()
     # As Holdfast's package and its guide leave a hypervisor.
     host.write("/etc/libvirt/hooks/qemu.d/holdfast", (HERE / "../../../packaging/libvirt-hook").read_text(), 0o755)
@@ -181,22 +182,17 @@ def start_compute(host: Host) -> None:
     host.start("virtlogd", "virtlogd")
     host.start("libvirtd", "libvirtd --listen")
     eventually("libvirt", host.path("/run/libvirt/libvirt-sock").exists)
-    host.start("nova-compute", f"{NOVA} nova-compute")
+    # Nova has two ways to run its threads.
+    host.start("nova-compute", f"env OS_NOVA_DISABLE_EVENTLET_PATCHING={host is COMPUTES[0]} nova-compute")
 
 
 def furnish() -> None:
     cloud = connect()
     for name, file in {"plain": "plain", "other": "plain", "ledger": "ledger"}.items():
         upload(cloud, name, f"/images/{file}.img")
-    for name, memory in {"small": 192, "larger": 256, "vhost-user": 192}.items():
-        flavor = cloud.compute.create_flavor(name=name, id=name, ram=memory, vcpus=1, disk=1)
-    cloud.compute.create_flavor_extra_specs(flavor, {"holdfast:vhost_user": "true"})
-    network = cloud.network.create_network(name="lan", is_shared=True)
-    pool = {"start": "10.99.1.1", "end": "10.99.254.254"}
-    cloud.network.create_subnet(
-        network_id=network.id, ip_version=4, cidr="10.99.0.0/16", allocation_pools=[pool], is_dhcp_enabled=False
-    )
-    cloud.block_storage.create_type(name="holdfast", extra_specs={"volume_backend_name": "holdfast"})
+    for name, memory in {"small": 192, "larger": 256}.items():
+        cloud.compute.create_flavor(name=name, id=name, ram=memory, vcpus=1, disk=1)
+    make_networks(cloud.network)
     cloud.block_storage.update_quota_set(cloud.current_project_id, volumes=-1)
 
     def computes() -> int:
@@ -205,6 +201,19 @@ def furnish() -> None:
 
     eventually("both computes", lambda: computes() == len(COMPUTES))
     eventually("both back ends", lambda: len(list(cloud.block_storage.backend_pools())) == 2)
+    CONTROLLER.write("/guide.sh", guide.VOLUME_TYPES)
+    CONTROLLER.run(f"{AS_ADMIN} sh -e /guide.sh")
+
+
+def make_networks(neutron: Any) -> None:
+    lan = neutron.create_network(name="lan", is_shared=True)
+    public = neutron.create_network(name="public", is_router_external=True)
+    static, pool = {"ip_version": 4, "is_dhcp_enabled": False}, {"start": "10.99.1.1", "end": "10.99.254.254"}
+    subnet = neutron.create_subnet(network_id=lan.id, cidr="10.99.0.0/16", allocation_pools=[pool], **static)
+    neutron.create_subnet(network_id=public.id, cidr="10.98.0.0/16", **static)
+    router = neutron.create_router(external_gateway_info={"network_id": public.id})
+    neutron.add_interface_to_router(router, subnet.id)
+    CONTROLLER.start("router", f"{AS_ADMIN} python {HERE}/stand_ins/route_floating_ips.py")
 
 
 def upload(cloud: Any, name: str, file: str) -> Any:

@@ -26,6 +26,10 @@ class VolumeFile(io.RawIOBase):
         self._nbd.connect_unix(address["socket"])
         self._size = int(self._nbd.get_size())
 
+    def __fspath__(self) -> str:
+        """Cinder asks only so that it can run cryptsetup."""
+        raise io.UnsupportedOperation("a retype cannot change the encryption of a Holdfast volume; copy it in a guest")
+
     def readable(self) -> bool:
         return True
 

@@ -292,6 +292,22 @@ class Driver(driver.VolumeDriver):
 
     # Groups. Cinder keeps their members, and does whatever raises NotImplementedError one volume at a time.
 
+    def create_group(self, context: Any, group: Any) -> None:
+        """Holdfast has no record of a group."""
+
+    def update_group(self, context: Any, group: Any, **members: Any) -> tuple[None, None, None]:
+        return None, None, None
+
+    def delete_group(self, context: Any, group: Any, volumes: Sequence[objects.Volume]) -> Updates:
+        for volume in volumes:
+            self.delete_volume(volume)
+        return None, None
+
+    def delete_group_snapshot(self, context: Any, group_snapshot: Any, snapshots: Sequence[Any]) -> Updates:
+        for snapshot in snapshots:
+            self.delete_snapshot(snapshot)
+        return None, None
+
     def create_group_snapshot(self, context: Any, group_snapshot: Any, snapshots: Sequence[Any]) -> Updates:
         if not volume_utils.is_group_a_cg_snapshot_type(group_snapshot):
             raise NotImplementedError
@@ -309,6 +325,11 @@ class Driver(driver.VolumeDriver):
         source_group: Any = None,
         source_vols: Sequence[objects.Volume] | None = None,
     ) -> Updates:
+        if group_snapshot:
+            by_id = {it.id: it for it in snapshots}
+            for volume in volumes:
+                self.create_volume_from_snapshot(volume, by_id[volume.snapshot_id])
+            return None, None
         if not source_vols or not volume_utils.is_group_a_cg_snapshot_type(group):
             raise NotImplementedError
         name, sources = f"group-{group.id}", {it.id: it.name for it in source_vols}

@@ -7,6 +7,7 @@
 //! Invariant: only work that is on the wire holds a place in a gate, so work that waits for anything
 //! else holds nobody up. Whoever is refused stands in that gate's line, and is called when it opens.
 
+mod overload;
 mod path;
 
 use std::collections::BTreeSet;
@@ -14,25 +15,31 @@ use std::time::Duration;
 
 use holdfast_block::{Block, Content, OBJECT_BLOCKS, Time, VolumeId};
 use holdfast_map::ShardId;
-use holdfast_share::{Census, Crowd, Line, Quickest, Terms, Turn, Window, cost_of};
+use holdfast_share::{Baseline, Census, Crowd, Line, Terms, Turn, Window, cost_of};
 use rustc_hash::FxHashMap;
 
 use crate::config::Fairness;
 use crate::flow::{Class, Conditions};
 use crate::timers::RouteUser;
+use overload::Overload;
 use path::Path;
 
 /// Prompt work yields only to a longer queue than the rest does, in whatever lane that is.
 const PROMPT_QUEUE: Duration = Duration::from_millis(40);
-/// Drives that take longer than this need more work in hand to stay busy, up to so many times more.
-const QUICK_DRIVE: Duration = Duration::from_micros(600);
+/// Where answers usually take longer than this, the same rate keeps more work outstanding.
+const QUICK_ANSWER: Duration = Duration::from_micros(600);
+/// The same for the latest answers. The lane's gates let no flood delay them so long.
+const SLOW_ANSWER: Duration = Duration::from_micros(1500);
+/// Bulk work's guarantee grows with that up to so many times. Beyond, it must show that it makes no queue.
 const MOST_SLOWNESS: f32 = 4.0;
-/// A lane is guaranteed what so many shards would give it.
+/// A lane's busy work is guaranteed what so many shards would give it, and its bulk work what one would.
 const MOST_SHARDS: f32 = 2.0;
-/// The lane's gate grows to at most this many times its guarantee.
+/// Lanes that share a shard all hear the same good news, so each grows to only so many times its guarantee.
 const MOST_GROWTH: f32 = 4.0;
 /// On very quick drives, the threads and the network alone vary by this much.
-const LANE_QUEUE: Duration = Duration::from_micros(150);
+const BUSY_QUEUE: Duration = Duration::from_micros(150);
+/// The time of a larger message says more of its size than of the path.
+const MOST_TYPICAL: u32 = cost_of(8);
 /// Busy work is guaranteed this many times what bulk work is.
 const BUSY_WINDOWS: u32 = 4;
 /// Background work is charged this many times its cost, and so gets that much less than a tenant.
@@ -67,6 +74,8 @@ pub struct Ticket {
     shard: ShardId,
     direction: Direction,
     sent_at: Time,
+    class: Class,
+    cost: u32,
     link: Option<(Place, Turn)>,
     lane: Option<(Place, Turn)>,
     /// The link's gate is filling, so it needs to hear when a write is held.
@@ -103,8 +112,11 @@ pub struct Scheduler {
     busy: [Gate; 2],
     bulk: [Gate; 2],
     /// Until the drives have done.
-    quickest: [Quickest; 2],
+    baselines: [Baseline; 2],
+    /// The mean of the last dozen or so of those that were no bulk work, with whatever queue they met.
+    latest: [Duration; 2],
     links: FxHashMap<ShardId, Link>,
+    overloads: [Overload; 2],
     /// The gates whose lines are not empty.
     contended: BTreeSet<GateId>,
     /// Who may send one message past the lines.
@@ -126,7 +138,9 @@ impl Scheduler {
             rules,
             busy: Gate::pair(rules.bulk_window * BUSY_WINDOWS),
             bulk: Gate::pair(rules.bulk_window),
-            quickest: Default::default(),
+            baselines: Default::default(),
+            latest: Default::default(),
+            overloads: Default::default(),
             links: FxHashMap::default(),
             contended: BTreeSet::new(),
             called: None,
@@ -162,8 +176,21 @@ impl Scheduler {
     }
 
     fn slowness(&self, direction: Direction) -> f32 {
-        let quickest = self.quickest[direction as usize].get();
-        quickest.div_duration_f32(QUICK_DRIVE).clamp(1.0, MOST_SLOWNESS)
+        self.usual(direction).div_duration_f32(QUICK_ANSWER).max(1.0)
+    }
+
+    /// Busy work is judged by its rate and guaranteed one, however long answers take at present.
+    fn present_slowness(&self, direction: Direction) -> f32 {
+        let latest = self.latest[direction as usize];
+        self.slowness(direction).max(latest.div_duration_f32(SLOW_ANSWER))
+    }
+
+    /// Reads that vary more than commits do have queued behind each other.
+    fn usual(&self, direction: Direction) -> Duration {
+        let spreads = self.baselines.iter().filter_map(Baseline::spread);
+        let own = &self.baselines[direction as usize];
+        let spread = if direction == Direction::Read { spreads.min() } else { own.spread() };
+        own.quickest() + spread.unwrap_or_default()
     }
 
     pub fn note_light(&mut self, now: Time, volume: VolumeId) {
@@ -172,6 +199,11 @@ impl Scheduler {
 
     pub fn note_rivals(&mut self, shard: ShardId, rivals: u8) {
         self.link(shard).rivals = rivals;
+    }
+
+    /// Whether any of the lane's guests has lately made a request that it waits for.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.crowd.is_present(now)
     }
 
     /// Whether the volume's bulk work is in anybody's way, in this lane or at that shard.
@@ -189,7 +221,9 @@ impl Scheduler {
         let link = shard.and_then(|it| self.links.get(&it));
         Conditions {
             leeway: self.rules.leeway * self.slowness(direction),
+            busy_leeway: self.rules.leeway * self.present_slowness(direction),
             is_congested: link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
+            is_committing: false,
             unsaved: 0,
         }
     }
@@ -249,7 +283,7 @@ impl Scheduler {
         let link = Some((link, gate.window.take(now, cost)));
         let wants_arrival = gate.window.in_flight() > gate.window.size() / 2
             || self.links[&shard].paths[direction as usize].is_congested(now);
-        Some(Ticket { shard, direction, sent_at: now, link, lane, wants_arrival })
+        Some(Ticket { shard, direction, sent_at: now, class, cost, link, lane, wants_arrival })
     }
 
     /// The message and its answer have crossed the network. It spent `in_store` at a drive.
@@ -259,12 +293,19 @@ impl Scheduler {
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
-        let path = &mut self.link(ticket.shard).paths[ticket.direction as usize];
-        path.note_answer(now, took);
+        let is_waiting = !self.gate((Place::Link(ticket.shard), ticket.direction)).line.is_empty();
+        let overload = &mut self.overloads[ticket.direction as usize];
+        let path = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths
+            [ticket.direction as usize];
+        path.note_answer(now, took, overload.is_held(now));
+        if !ticket.class.is_prompt() {
+            overload.note_answer(now, ticket.cost, path.long_queue_has_lasted(now), is_waiting);
+        }
         // Very many links may share one wire, so the rest is guaranteed under one small request.
         let (queue, requests) = match place {
             Place::Prompt(_) => (PROMPT_QUEUE, 1.0),
-            _ => (path.allowed_queue(now, is_crowded), 0.5),
+            // Floods alone may have the longer queue, in which their requests make larger batches.
+            _ => (path.allowed_queue(now, is_crowded && overload.is_held(now)), 0.25),
         };
         let least = requests * cost_of(1) as f32;
         let terms = Terms { allowed: path.distance() + queue, least, most: f32::MAX };
@@ -292,21 +333,44 @@ impl Scheduler {
     pub fn finish(&mut self, now: Time, ticket: Option<Ticket>) {
         let Some(mut ticket) = ticket else { return };
         let took = now - ticket.sent_at;
-        let quickest = self.quickest[ticket.direction as usize].note(now, took);
+        if ticket.class < Class::Bulk {
+            let latest = &mut self.latest[ticket.direction as usize];
+            *latest = (*latest * 15 + took) / 16;
+        }
+        let baseline = &mut self.baselines[ticket.direction as usize];
+        match !ticket.class.is_heavy() && ticket.cost <= MOST_TYPICAL {
+            true => baseline.note(now, took),
+            false => baseline.note_unusual(now, took),
+        }
         if let Some((place, turn)) = ticket.lane.take() {
-            let guarantee =
-                self.rules.bulk_window * if place == Place::Busy { BUSY_WINDOWS } else { 1 };
-            // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
-            let rivals = self.links[&ticket.shard].rivals.max(1);
-            let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
-            let least =
-                guarantee as f32 * shards.min(MOST_SHARDS) * self.slowness(ticket.direction);
-            // Drives that flush back to back make a write wait for a flush and a half.
-            let terms =
-                Terms { allowed: quickest * 3 / 2 + LANE_QUEUE, least, most: least * MOST_GROWTH };
+            let terms = self.terms(now, (place, ticket.direction), ticket.shard);
+            if self.gate((place, ticket.direction)).window.size() as f32 >= terms.least * 2.0 {
+                self.baselines[ticket.direction as usize].hold(now);
+            }
             self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
         }
         self.cancel(now, Some(ticket));
+    }
+
+    /// For one of the lane's own gates.
+    fn terms(&self, now: Time, (place, direction): GateId, shard: ShardId) -> Terms {
+        // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
+        let rivals = self.links[&shard].rivals.max(1);
+        let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
+        let (usual, slowness) = (self.usual(direction), self.slowness(direction));
+        let (windows, allowed) = match place {
+            Place::Busy => (
+                BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction),
+                usual * 3 / 2 + BUSY_QUEUE,
+            ),
+            _ => (
+                shards.min(1.0)
+                    * slowness.min(MOST_SLOWNESS).max(self.present_slowness(direction) / slowness),
+                usual * 9 / 8,
+            ),
+        };
+        let least = self.rules.bulk_window as f32 * windows;
+        Terms { allowed, least, most: if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX } }
     }
 
     /// Gives up its places, and learns nothing from it.

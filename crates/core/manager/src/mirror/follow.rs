@@ -238,6 +238,7 @@ impl Mirror {
             Record::Orphans(orphans) => self.insert_orphans(orphans),
             Record::PostedDeletes(posted) => self.posted_deletes = posted,
             Record::Unclaimed(ids) => self.unclaimed = ids,
+            Record::Council(council) => self.council = Some(council),
             Record::Electorate(electorate) => self.electorate = electorate,
             Record::Announcement => self.news.announcement = true,
             Record::Project(it) => drop(self.projects.insert(ProjectRecord::slot(&it.name), it)),
@@ -341,6 +342,7 @@ impl Mirror {
         self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
         self.readers_by_snapshot.extend(volume.history.parent_ids().map(|parent| (parent, id)));
         self.trash.extend(volume.trash_ids());
+        self.errands.extend(volume.errand.as_ref().map(|_| id));
         self.accounts.enter(&volume);
         self.volumes.insert(id, volume);
     }
@@ -351,6 +353,7 @@ impl Mirror {
             self.layer_tasks_by_group.remove(&(group, id));
         }
         self.page_names.remove(&id);
+        self.errands.remove(&id);
         self.accounts.strike(&volume);
         volume.trash_ids().for_each(|it| _ = self.trash.remove(&it));
         for parent in volume.history.parent_ids() {

@@ -32,7 +32,9 @@ def main() -> None:
         "ledgers": ledgers.check,
         "clones": clones.check,
         "tempest": lambda: tempest.check("tempest", options.tests or tempest.TESTS, ["small", "larger"]),
-        "tempest-vhost-user": lambda: tempest.check("tempest-vhost-user", options.tests or tempest.WITH_GUESTS, ["vhost-user", "larger"]),
+        "tempest-vhost-user": lambda: tempest.check(
+            "tempest-vhost-user", options.tests or tempest.WITH_GUESTS, ["vhost-user", "larger"]
+        ),
     }
 
     shutil.rmtree(LOGS, ignore_errors=True)

@@ -19,7 +19,11 @@ class Guest:
 
     def __init__(self, cloud: Any, flavor: str) -> None:
         self.cloud, self.flavor = cloud, flavor
-        kinds = [{"image_id": cloud.image.find_image("ledger").id}, {"volume_type": "limited"}, {"volume_type": "encrypted"}]
+        kinds = [
+            {"image_id": cloud.image.find_image("ledger").id},
+            {"volume_type": "limited"},
+            {"volume_type": "encrypted"},
+        ]
         self.volumes = [cloud.block_storage.create_volume(size=1, **it).id for it in kinds]
         self.await_volumes("available")
         disks = [
@@ -27,7 +31,11 @@ class Guest:
             for index, it in enumerate(self.volumes)
         ]
         self.id = cloud.compute.create_server(
-            name=flavor, flavor_id=cloud.compute.find_flavor(flavor).id, networks="none", block_device_mapping=disks, host=COMPUTES[0].name
+            name=flavor,
+            flavor_id=cloud.compute.find_flavor(flavor).id,
+            networks="none",
+            block_device_mapping=disks,
+            host=COMPUTES[0].name,
         ).id
         self.await_host(COMPUTES[0])
 

@@ -179,7 +179,7 @@ def tempest(images: list[str], flavors: list[str], public_network: str) -> Secti
         },
         "enforce_scope": {"cinder": True},
         "scenario": {"img_file": "/images/plain.img", "img_disk_format": "raw"},
-        "network": {"public_network_id": public_network},
+        "network": {"public_network_id": public_network, "floating_network_name": "public"},
         "compute": {
             "image_ref": images[0],
             "image_ref_alt": images[1],

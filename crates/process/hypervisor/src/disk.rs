@@ -230,5 +230,8 @@ mod tests {
         };
         assert!(disk.qemu_arguments(None)[1].contains("server.path=/a,,b'<&.sock,export=db,"));
         assert!(disk.libvirt_xml(None).contains("socket='/a,b&apos;&lt;&amp;.sock'"));
+        assert!(
+            disk.libvirt_xml(Some("1'")).contains("<secret type='passphrase' uuid='1&apos;'/>")
+        );
     }
 }

@@ -15,7 +15,7 @@ mod steering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use holdfast_block::{BLOCK_BYTES, Time, VolumeId};
+use holdfast_block::{Time, VolumeId};
 use holdfast_map::{AttachmentId, Endpoint, Grant, Route, ShardId, VolumeSpec};
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -23,7 +23,7 @@ use rustc_hash::FxHashMap;
 
 use crate::attachment::{Access, Attachment, Notes};
 use crate::context::{Context, Rare};
-use crate::outlook::{Demand, Outlook};
+use crate::outlook::Outlook;
 use crate::relay::{ProxiedRequests, Visit};
 use crate::scheduler::Scheduler;
 use crate::sealed::{Sealed, is_sealed_read};
@@ -60,7 +60,7 @@ pub struct Lane {
     sealed: Sealed,
     clients: FxHashMap<ClientId, Client>,
     events: VecDeque<Event>,
-    demand: Demand,
+    last_was_write: bool,
     /// The sum over `volumes`.
     used_bytes: usize,
 }
@@ -75,6 +75,7 @@ impl Lane {
             host,
             routes: Default::default(),
             outbox: Default::default(),
+            idle_checks: Default::default(),
             timers: Default::default(),
             completions: VecDeque::new(),
             parent_reads: VecDeque::new(),
@@ -102,7 +103,7 @@ impl Lane {
             sealed: Sealed::default(),
             clients: FxHashMap::default(),
             events: VecDeque::new(),
-            demand: Demand::default(),
+            last_was_write: false,
             used_bytes: 0,
         }
     }
@@ -120,7 +121,11 @@ impl Lane {
     }
 
     pub fn outlook(&self) -> Outlook {
-        self.demand.outlook(self.cx.now, self.used_bytes.div_ceil(BLOCK_BYTES))
+        match self.used_bytes {
+            0 if self.last_was_write => Outlook::Flush,
+            0 => Outlook::Request,
+            _ => Outlook::Answer,
+        }
     }
 
     /// No request is unanswered and every write is durable.
@@ -195,6 +200,9 @@ impl Lane {
 
     /// Lets out whatever has been waiting for a gate that is now open.
     fn give_turns(&mut self) {
+        while let Some(id) = self.cx.idle_checks.call_next(self.cx.now) {
+            self.with_volume(id, Volume::check_for_idle_flushes);
+        }
         while let Some(sender) = self.cx.scheduler.call_next(self.cx.now) {
             match sender {
                 RouteUser::Sealed(group) => self.sealed.dispatch(&mut self.cx, group),
@@ -278,6 +286,9 @@ impl Node for Lane {
             (Endpoint::Shard(shard), Message::LivenessProof { sent, age }) => {
                 self.handle_pong(shard, Time(sent), Some(age))
             }
+            (Endpoint::Shard(shard), Message::Losses(losses)) => {
+                self.cx.routes.lossy_paths.hear(now, shard.server, losses);
+            }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
             (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
             _ => {}
@@ -347,7 +358,8 @@ impl Node for Lane {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let others = [self.cx.timers.next_alarm(), self.cx.scheduler.wake_at(self.cx.now)];
+        let Context { now, timers, scheduler, idle_checks, .. } = &self.cx;
+        let others = [timers.next_alarm(), scheduler.wake_at(*now), idle_checks.wake_at(*now)];
         others.into_iter().flatten().chain([self.steer_at()]).min()
     }
 }

@@ -4,9 +4,10 @@
 //! is in the map's notices, so a manager that restarts only begins each probation afresh.
 
 mod evidence;
+mod flaps;
 mod series;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
@@ -16,6 +17,7 @@ use holdfast_wire::lateness::LatenessReport;
 
 pub use self::evidence::Finding;
 use self::evidence::{Host, Pool};
+use self::flaps::Flaps;
 use crate::fleet::View;
 use crate::mirror::{Limper, Mirror};
 
@@ -34,11 +36,14 @@ const MEMORY: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub struct Limps {
     pool: Pool,
+    flaps: Flaps,
     round_ends: Time,
     /// Of the last round, the gravest first.
     findings: Vec<Finding>,
     /// When each group's copy on probation was last said to be keeping up.
     keeping_up: BTreeMap<GroupId, Time>,
+    /// The groups whose copy on probation has been silent in this round.
+    out_of_touch: BTreeSet<GroupId>,
     /// For those in the notices, and those that have lately been.
     probations: BTreeMap<Limper, Probation>,
 }
@@ -63,8 +68,11 @@ impl Limps {
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
             self.pool.add(primary, follower, drive, lateness);
         }
+        let own = report.dropped.iter().filter(|it| map.server_of(it.0) == Some(from));
+        own.for_each(|&(drive, drops)| self.flaps.hear(now, drive, drops));
         let known = report.keeping_up.iter().filter(|id| map.groups.contains_key(id));
         self.keeping_up.extend(known.map(|&id| (id, now)));
+        self.out_of_touch.extend(&report.out_of_touch);
     }
 
     pub fn is_round_over(&self, now: Time) -> bool {
@@ -76,6 +84,7 @@ impl Limps {
         let View { now, map, .. } = view;
         self.round_ends = now + ROUND;
         self.findings = self.pool.end_round();
+        self.findings.extend(self.flaps.end_round(now, map));
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
         self.probations.retain(|_, probation| now - probation.last_seen < MEMORY);
         for (&limper, notice) in &map.notices.limps {
@@ -97,6 +106,7 @@ impl Limps {
                 probation.gravity = found.unwrap_or(probation.gravity);
             }
         }
+        self.out_of_touch.clear();
     }
 
     /// A drive that has no room to catch up in is behind for that reason, which is no limp.
@@ -109,7 +119,8 @@ impl Limps {
             |drive| map.groups_on(drive).filter(move |id| is_out(drive, &map.groups[id]));
         let groups: Vec<_> =
             map.drives_of(limper).filter(has_room).flat_map(on_probation).collect();
-        let behind = groups.iter().filter(|id| !self.keeping_up.contains_key(id)).count();
+        let is_behind = |id| !self.keeping_up.contains_key(id) || self.out_of_touch.contains(id);
+        let behind = groups.iter().filter(|&id| is_behind(id)).count();
         behind * ONE_BEHIND_IN <= groups.len()
     }
 

@@ -120,6 +120,8 @@ fn a_delete_spares_a_later_snapshot_protection_or_undelete() {
         let (id, request) = (show(&mut world).id.to_string(), delete(&mut world));
         let job = ask(&mut world, request);
         run(&mut world, event.clone());
+        // So that no finished layer task rewrites the record while it is in the trash.
+        world.script.nobody_reports = true;
         gateway_makes(&mut world, Move::Yield);
         if event.is_none() {
             assert_eq!(state(&mut world, &job), JobState::Done);

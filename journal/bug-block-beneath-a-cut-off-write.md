@@ -7,7 +7,7 @@ and the witness restored the group, but the block beneath that write read as an 
 the saved block was on two drives, and nobody knew which blocks those were.
 
 **The fix** is an undo log that copies no data. The store never overwrites in place, so it only has to put off forgetting. An unsettled write waits in its group's [tail](../docs/design/on-disk-format.md#tails), above the
-index, and a checkpoint saves the tail apart. Where a marker would displace a block, the copy first [takes back](../docs/design/protocol.md#taking-a-write-back) its newer writes. That also spares the
+index, and a checkpoint saves the tail apart. Where a marker would displace a block, the copy first [takes back](../crates/core/replica/README.md#taking-a-write-back) its newer writes. That also spares the
 block beneath when a copy returns to a group that has lost it in some other way.
 
 **What would not do.**

@@ -5,7 +5,7 @@ Promise L3. **It is [still open](#a-running-limper-still-stays-out) in two cases
 **How it showed.** In the outside check's story `cut-offs-in-turn`, the drives of one rack and of one more server hung a second before a power cut. Another server did not return. One group then waited for
 `trust-survivor`, although five servers of six were running.
 
-**The cause.** One of the group's copies was on a hung drive, so the other two proposed to go on without it. Only [a standby](../docs/design/protocol.md#who-is-the-witness) can be named as the witness, and
+**The cause.** One of the group's copies was on a hung drive, so the other two proposed to go on without it. Only [a standby](../crates/core/replica/README.md#who-is-the-witness) can be named as the witness, and
 both were among the hung drives. A fourth drive was fit, but managers replaced silent standbys only afterwards, and the power went first. That left a record with two counted copies, and one of those did not return.
 
 **The fix.** Such a proposal now says that it has found no witness. A manager that knows of other drives does not accept it, but makes up to four of them standbys too. The group asks those, and proposes

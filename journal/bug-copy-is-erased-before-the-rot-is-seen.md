@@ -5,7 +5,7 @@ copies. The drive returns with that block, and is told to erase it, because nobo
 
 **The cause.** [The gate](bug-let-go-drive-erases-the-last-copy.md) took the absence of known damage for the absence of damage. The scrub takes two weeks.
 
-**The fix.** A manager first has the primary [verify](../docs/design/protocol.md#markers-and-erasure) its copy, which means reading all of it. One good copy is enough to show that the surplus one is not the last.
+**The fix.** A manager first has the primary [verify](../crates/core/replica/README.md#markers-and-erasure) its copy, which means reading all of it. One good copy is enough to show that the surplus one is not the last.
 If the primary lacks a block, it asks the other two, and then the old rules bring the surplus drive back in.
 
 **What would not do.** Verifying only for a drive that was let go. The first lost block gets that drive taken back, and as a member it would be erased as soon as it had supplied that block. So would an old copy that was kept for

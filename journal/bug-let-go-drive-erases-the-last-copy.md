@@ -5,7 +5,7 @@ new copies then lose a block. The drive returns with that block, and erases it.
 
 **The cause.** [The gate](bug-returning-copies-erased-despite-lost-block.md) was asked when the record changed. The drive acted on that answer whenever it heard of it.
 
-**The fix.** A route that leaves a drive out only ends its roles. It erases the copy when a manager [releases](../docs/design/protocol.md#markers-and-erasure) it, which
+**The fix.** A route that leaves a drive out only ends its roles. It erases the copy when a manager [releases](../crates/core/replica/README.md#markers-and-erasure) it, which
 takes three serving copies that lack no block. If one lacks a block, the drive is made an uncounted member again. Repairs, catch-up and the gate then treat it as any old copy.
 
 **What would not do.**

@@ -11,7 +11,7 @@ error for good, although an unharmed drive had held it.
 all three to have a marker of loss. A repair asked only the drives that writes wait for. The list of lost blocks was in memory. And a delta
 or a roll-forward did not use the copy's own `settled` to prove its block, so a marker replaced it.
 
-**The fix.** [Four rules](../docs/design/protocol.md#markers-and-erasure): one test of proof, a repair that asks every drive, a saved span
+**The fix.** [Four rules](../crates/core/replica/README.md#markers-and-erasure): one test of proof, a repair that asks every drive, a saved span
 that covers all known damage, and one gate. The gate is `decide/erasure.rs`. It asserts that no member goes past it, and puts back any standby.
 
 **What would not do.**

@@ -22,7 +22,7 @@ So hops are nearly everything. A commit needs six messages. An empty flush needs
 ## What was built
 
 1. **A report counts in either order.** The 2 ms bound never needed the report to come after the flush.
-2. **Shards share word**, by [stints and hails](../docs/design/protocol.md#flushes). The trial had let any answer from a shard vouch for all its drives, which
+2. **Shards share word**, by [stints and hails](../crates/core/replica/README.md#flushes). The trial had let any answer from a shard vouch for all its drives, which
    would pass over a failed drive or an ended epoch. Relying on `Leave` to arrive first would make safety depend on delivery. A stint needs neither.
    It ends when a copy's `Following` is dropped, because a drive that is displaced never withdraws its copies.
 3. **A lane's volumes share a group's word**, and an empty flush takes any of its groups that has some.

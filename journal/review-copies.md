@@ -1,7 +1,7 @@
 # A hostile review of copies, markers and erasure
 
 We read the replica's primary and member, the scrub, and the managers' `erasure.rs`, `loss.rs`, `rebuild.rs` and `elections.rs` as an adversary. The main question was who can still destroy a good block without passing
-[the gate](../docs/design/protocol.md#markers-and-erasure).
+[the gate](../crates/core/replica/README.md#markers-and-erasure).
 
 ## What broke
 

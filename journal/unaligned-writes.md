@@ -21,7 +21,7 @@ Only the last was built.
 
 ## How it works
 
-[The protocol](../docs/design/protocol.md#unaligned-writes) has the steps. The primary reads the ends with the code that serves guests' reads,
+[The protocol](../crates/core/replica/README.md#unaligned-writes) has the steps. The primary reads the ends with the code that serves guests' reads,
 so leases, repairs, snapshots and accepted losses needed nothing new. Both sides call one function, `Padding::merge`, so no message has to say
 whether the merge worked. An unaligned write of up to 64 KiB is now one operation and not three.
 

@@ -13,8 +13,27 @@ fn markdown_in(dir: &Path) -> Vec<PathBuf> {
 
 fn documents() -> Vec<PathBuf> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let folders = [".", "journal", "docs", "docs/design", "docs/guides", "docs/operating"];
-    folders.iter().flat_map(|folder| markdown_in(&root.join(folder))).collect()
+    let folders = [
+        ".",
+        "journal",
+        "docs",
+        "docs/design",
+        "docs/guides",
+        "docs/operating",
+        "scripts",
+        "testing",
+    ];
+    let crates = ["crates/base", "crates/core", "crates/process", "testing"]
+        .into_iter()
+        .flat_map(|parent| fs::read_dir(root.join(parent)).unwrap())
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.is_dir());
+    folders
+        .iter()
+        .map(|folder| root.join(folder))
+        .chain(crates)
+        .flat_map(|it| markdown_in(&it))
+        .collect()
 }
 
 fn links(text: &str) -> impl Iterator<Item = String> {

@@ -30,6 +30,29 @@ longest wait of any request, in ms:
 
 Both sides of each restart were the same release, since there has been no other.
 
+## Under load, the pauses join up
+
+Under load a planned restart costs more than a killed server. In the simulator, with few groups and a light load, the longest waits were 20 ms for a rolling restart and
+115 ms for a frozen server. Of 32 kills, five took over 30 ms; the worst, 47 ms, had an etcd that takes up to 17 ms.
+
+With real processes on busy cores, a change of epoch took a group 5 to 15 ms, yet `volume slow` showed commits that waited 129 ms for failovers. We found two causes.
+
+- Maintenance gives each of a rack's groups two new epochs as it begins, and two or three as it ends. They all come at once, at about 1.5 ms of the servers' time each.
+- A flush needs all of its volume's streams to be open *at one instant*. So it also waits for pauses that began after it had arrived, and overlapping pauses add up.
+
+2507d759 has a switch against each. One has managers excuse a single group of each shard in a round. The other lets each stream vouch for a flush once, at any time since its arrival. These are
+the longest waits as maintenance began or ended, with 48 groups and 1,200 commits a second. Two clusters ran at a time, on four cores of a machine whose load was twice its cores. In the calm, the longest was about 25 ms.
+
+| | Times | Median, ms | Range |
+|---|--:|--:|--:|
+| Neither | 30 | 162 | 84–475 |
+| One group at a time | 12 | 146 | 52–287 |
+| Vouching once | 14 | 164 | 67–336 |
+| Both | 24 | 91 | 41–375 |
+
+Neither gains by itself, and together they nearly halve the wait. **We kept neither.** The second changes when a flush succeeds, and nobody has checked it against
+the fifth promise. The first alone only makes maintenance slower to begin. The target of 30 ms at 70% of saturation has not been timed on a quiet machine.
+
 ## The package
 
 It never restarts anything, because restarts must go one rack at a time. The server's unit has the group `disk` and a closed device

@@ -6,7 +6,7 @@ to 18 s. And 106 KB of reads, whose answers were hardly collected, took 1.7 GB.
 **The cause.** Every peer had the same limits, a frame was decoded before its sender's role was looked at, and every limit was for one of
 a gateway's 65,536 possible lanes.
 
-**The fix.** [One budget for each gateway](../docs/operating/security.md#a-gateways-budget). A lane's frame is at most 288 KiB, unless it is a
+**The fix.** [One budget for each gateway](../crates/base/wire/README.md#a-gateways-budget). A lane's frame is at most 288 KiB, unless it is a
 report to a manager, and that is judged before it is decoded. `from_lane::vet` then ends the connection at any kind of message that a gateway
 has no business sending. A gateway has 256 lanes, which share one allowance of memory and one read in each turn. A primary bounds what
 one gateway has at its drive, since a gateway could otherwise get a fresh window from each lane, or by opening its stream anew.

@@ -7,7 +7,7 @@ Nor could they change a volume before the cut. The independent check's story is 
 
 **The fix.** A half that has run alone for three seconds changes the electorate, to give itself a casting vote. It is then a majority, and the other half can no longer go on.
 One etcd orders the two halves' attempts, and a restored one is exposed by any read quorum. Under a fork, only the half that most managers follow succeeds.
-[The design](../docs/design/old-maps.md#how-the-electorate-changes) has the argument.
+[The design](../crates/core/manager/README.md#how-the-electorate-changes) has the argument.
 
 **What was rejected.**
 - A fixed casting vote, on paper. Half of the time, the three servers that are left would stop writing.

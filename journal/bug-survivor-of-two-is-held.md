@@ -3,7 +3,7 @@
 **How it showed.** Seeds 9100875 and 9101185 of the simulator's `mixed` profile, on three drives. A group was serving from two, one of those was destroyed, and the managers restarted. The other copy had never stopped,
 and the third drive was back, but the group waited for `map confirm`.
 
-**The cause.** Managers help no survivor whose silent partners [could have dropped it unannounced](../docs/design/old-maps.md#a-survivor-that-was-only-cut-off), under a map that etcd has lost. One silent partner was enough for that.
+**The cause.** Managers help no survivor whose silent partners [could have dropped it unannounced](../crates/core/manager/README.md#a-survivor-that-was-only-cut-off), under a map that etcd has lost. One silent partner was enough for that.
 But one drive that goes on without the other [is now announced](bug-a-group-goes-on-in-both-parts-of-a-split.md), so the drives would not have confirmed an older map.
 
 **The fix.** It takes two silent drives to hold a survivor back. A witness counts as one, even if it is no member, since it may have become one under the lost map.

@@ -2,7 +2,7 @@
 
 Guests, QEMU and hypervisors are not trusted, overflow checks are on, and a panic ends a process that other tenants need. The random
 tests that we had know nothing of coverage, and none let a gateway with genuine permits say whatever it liked.
-[docs/design/testing.md](../docs/design/testing.md#fuzzing) describes the targets.
+[testing/README.md](../testing/README.md#fuzzing) describes the targets.
 
 ## How
 

@@ -1,7 +1,7 @@
 # The independent check
 
 A model run that had written none of the system listed what it promises, recorded what clients sent and got back while its
-parts failed, and judged the records. [docs/design/testing.md](../docs/design/testing.md) says how to repeat each check. Everything
+parts failed, and judged the records. [testing/README.md](../testing/README.md) says how to repeat each check. Everything
 below ran on one 32-core machine that was heavily shared (load average 40 to 200), mostly with the drive files in tmpfs.
 
 ## The promises, and what checks them

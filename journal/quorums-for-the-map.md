@@ -9,7 +9,7 @@ nothing, because nothing stopped a few drives from going on by themselves. The s
 start number that the groups had already passed (seed 3090003790 at d023cb1), so that a guest got errors.
 
 All three have one cause. We had a rule for how many drives must *answer*, and none for how many must *know*.
-[old-maps.md](../docs/design/old-maps.md#why-stale-drives-cannot-confirm-an-old-map) describes the rules that we have now. The thresholds below have since
+[old-maps.md](../docs/design/old-maps.md#two-quorums) describes the rules that we have now. The thresholds below have since
 [become plain majorities](bug-two-of-six-servers-stop-all-writes.md).
 
 ## Options

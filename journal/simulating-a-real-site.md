@@ -5,7 +5,7 @@ milliseconds and its outages were short. And its excuse for a lost block covered
 
 ## What seeds draw now
 
-A quarter of the seeds of the stormy profiles have hardships, which [the simulator's page](../docs/design/simulator.md) lists. They are drawn together,
+A quarter of the seeds of the stormy profiles have hardships, which [the simulator's page](../testing/sim/README.md) lists. They are drawn together,
 because the bugs need them together. They come from dice of their own, so the other seeds are as they were.
 
 ## The excuses

@@ -1,6 +1,6 @@
 # Saying why a commit was slow
 
-[`volume slow`](../docs/operating/slow-commits.md) must cost the commit path nothing that can be measured.
+[`volume slow`](../docs/guides/a-slow-volume.md) must cost the commit path nothing that can be measured.
 
 | Option | |
 |---|---|

@@ -2,7 +2,7 @@
 
 A power cut in a storm of flushes, in compaction, and in a rebuild and the replay after it. Random faults seldom meet
 these states, so each has a scenario that waits for its state and fails if it never comes.
-[docs/design/testing.md](../docs/design/testing.md) has the commands. Every run below shared 32 cores with 40 to 200 other busy threads,
+[testing/README.md](../testing/README.md) has the commands. Every run below shared 32 cores with 40 to 200 other busy threads,
 so the times are upper bounds.
 
 ## Knowing what a cut met

@@ -80,7 +80,7 @@ The originals were also told that they were the copies and needed other drives. 
 
 ## Which medium it is
 
-The cause was that everything which identified a drive was copied with it. Now a store records [the name of its medium](../docs/design/on-disk-format.md#the-medium), which is not.
+The cause was that everything which identified a drive was copied with it. Now a store records [the name of its medium](../crates/core/store/README.md#the-medium), which is not.
 The others below were weighed on paper.
 
 | Option | Why not |

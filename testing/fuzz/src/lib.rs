@@ -1,4 +1,4 @@
-//! What the fuzzer feeds to each part that reads untrusted bytes. docs/design/testing.md is the guide.
+//! What the fuzzer feeds to each part that reads untrusted bytes. testing/README.md is the guide.
 //!
 //! Invariant: a target panics, hangs or runs out of memory only if the code under it is wrong. Each
 //! makes checksums and signatures right by itself, since no fuzzer can guess them.

@@ -16,7 +16,7 @@ use indicatif::ProgressBar;
 
 #[derive(Args)]
 #[command(
-    after_help = "With no limit given, it runs seeds 0..100. docs/design/simulator.md explains the output."
+    after_help = "With no limit given, it runs seeds 0..100. testing/sim/README.md explains the output."
 )]
 pub struct Simulate {
     /// Run this one seed.
@@ -38,7 +38,7 @@ pub struct Simulate {
     #[arg(long, default_value_t = 20)]
     failures: usize,
     /// One kind of run: mixed, cuts, full, ambush, disaster, stall, busy, snapshots, flushes,
-    /// and the others that docs/design/simulator.md lists. Else each seed draws one.
+    /// and the others that testing/sim/README.md lists. Else each seed draws one.
     #[arg(long)]
     profile: Option<Profile>,
     /// By default, one for each core.

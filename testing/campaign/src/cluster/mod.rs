@@ -56,7 +56,7 @@ pub struct Spec {
     /// Whether servers log what their drives are in the middle of, for a [`Lookout`].
     // Lets a test cut the power in a chosen state; its cost was not measured. No reason for the
     // default is recorded, but it logs every change of every drive's activity. Turn it on for a
-    // disaster that needs such a state. No journal entry covers it; see docs/design/testing.md.
+    // disaster that needs such a state. No journal entry covers it; see testing/README.md.
     pub logs_activity: bool,
     /// Further arguments for `holdfast local up`.
     pub options: Vec<String>,

@@ -36,6 +36,6 @@ A limper without copies does not spoil the cluster's health. Now [they believe a
 With the rule, and the new server left running for 8 s, the drive was emptied as before.
 
 **The server's other two drives** are often left out too. The script makes them the only ones that go through a pool of threads, and with no core to spare, 0.7 to 2.4% of their writes are 2 ms late, on probation as before it. That is above the
-[0.4% that makes a second bad](../docs/operating/limping.md#how-it-is-found), and their peers have none. With no FUSE and no hang, builds from before and after that change both left all three such drives out within 20 s, in one run each.
+[0.4% that makes a second bad](../crates/core/manager/README.md#how-a-limp-is-found), and their peers have none. With no FUSE and no hang, builds from before and after that change both left all three such drives out within 20 s, in one run each.
 
 So nothing was changed. The script waits for a health that it does not need, and that its device does not allow.

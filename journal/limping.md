@@ -132,3 +132,75 @@ in that time, unless the group has no standby that can be its witness.
   the racks in turn while a copy is on probation, and no group may need an operator.
 
 The chances are arithmetic, and were not measured.
+
+## Every measurement
+
+`scripts/bench-limps` makes all of these figures. It runs six servers with two simulated drives each, three managers and a hypervisor, with
+TLS, 1,500-byte packets and Debian's congestion control. The load is `holdfast bench --shape database` at 1,000 commits a second on 16 volumes,
+which with its checkpoints is 23 MiB/s. Every answer is checked. Each case gets a new cluster, 15 s of calm, and then the fault.
+
+**One machine** means seven network namespaces on a quiet host. **Seven machines** were 4-core virtual ones, about 2 ms apart, on shared hosts.
+Those limp of their own accord now and then, and each figure for them is one run unless it says otherwise. "Before" is `e33b3c0`.
+
+### One server limps
+
+Commit p99 from 10 s after the limp began, as a multiple of the same run's calm p99. The target is at most 2. On one machine, the two builds
+alternated three times on six cores, and the calm p99 was 6 to 13 ms.
+
+| One server of six | One machine, before | One machine, now | Seven machines, now: ms in the calm, and limping |
+|---|--:|--:|--:|
+| Loses 2% of its packets, both ways | 19, 44, 73 | 0.8, 1.3, 1.5 | 42, 18 |
+| Loses 1% | | 0.9 (one run, on an earlier build) | 9, 13 |
+| Its packets are 10 ms late | 4.2, 5.6, 6.9 | 0.7, 1.0, 1.1 | 10, 10 |
+| Pauses for 20 ms in every 100 | 2.1, 2.7, 3.2 | 0.6, 1.1, 1.1 | **13, 31** |
+| One drive does 500 requests a second | | 0.6, 0.9, 1.0 | 26, 9 |
+| Its link carries 50 Mbit/s | 10, 37, 125 | 0.6, 1.0, 1.1 | 20, 12 |
+| Its link carries 20 Mbit/s for 3 s in every 6, for five minutes | | 0.6 (one run) | 7, 9 |
+
+In the run that missed, the right server was left out after 6 s. The p99 stayed high for 11 s more and then fell to 8 ms with no further change
+of members, so we suspect the machines. In the slow drive's run on seven machines, its whole server had been left out for its own slowness before the
+fault began, so that figure shows little. Under the limp that comes and goes, no group changed members more than once on one machine, or three times on seven.
+In one run of the thin link on one machine, a healthy drive was left out as well, and a group changed members five times.
+
+**That needs cores to spare.** On a host that was up to three times overloaded, the thin link was found as quickly, but [5 runs of 14 missed the target](bug-failovers-feed-themselves.md#a-thin-link), and the worst had 28 times the calm p99.
+
+**The first seconds are not covered.** Until the limper is out, guests wait for it. On one machine the longest wait of any request was 30 to 60 ms
+under loss or pauses, up to 170 ms under delay, and 1.7 to 4.3 s behind the thin link, which carries about half of what that server needs.
+
+### Everything is slow
+
+| | Target | One machine | Seven machines |
+|---|---|---|---|
+| 0.3% loss on every link: p99.9 | Under 20 ms | 12 ms | **150 ms**; 57 with BBR. It was 61 and 40 in the calm. |
+| The same, without the socket option of Linux 6.15, after `holdfast tune-tcp` | Under 20 ms | 16 ms | **109 ms**; 32 in the calm |
+| The same, without `holdfast tune-tcp` | | 226 ms | |
+| Copies dropped under that loss | None | None | None in two runs. **In the third**, the slowest machine was left out. |
+| Twice the load that 100 Mbit/s links carry: share of the peak rate | 80% | 89% in both of two runs | 81% |
+| Then half of that load: p99 before, and from 5 s after | As before | 36 and 35 ms; 61 and 44 | 30 and 40 ms |
+| Copies dropped in that overload | None | None | **Four primaries were replaced** |
+| Three busy programs for each core | Nobody is left out | Nobody | |
+
+Between machines that are 2 ms apart, repairing one lost packet takes several of those round trips, and Cubic then holds a connection to about
+10 MB/s by calculation, so commits probably wait behind checkpoints. The one run with BBR did better, but missed too.
+
+### Something fails
+
+The longest commit wait, in ms, as the median and the worst of six failures.
+
+| | Target | One machine | Seven machines |
+|---|--:|--:|--:|
+| Nothing | | 15 to 82 | 25 to 126 |
+| A server is killed | 30 | 15, 17 | **36, 49**. On an earlier build **49, 103** |
+| A server falls silent | 150 | 108, 115 | 135, **173**. In a noisier run **247, 606** |
+| A server falls silent while another is on probation (four failures) | 150 | 134, **153** | |
+| A drive falls silent (`holdfast-lab stall`, on an earlier build) | 150 | 123, **155** | |
+| A rack falls silent, sometimes with etcd's leader | 500 | 298, 346 | 246, 451 |
+
+A failover is about ten round trips, so 30 ms cannot be met at 2 ms each. A silent server is given up after eight times the longest recent
+delay, so machines that hiccup for 40 ms wait for 320.
+
+### In the simulator
+
+`holdfast-lab simulate --profile limp` holds each of these limps, and a slow path, to twice the calm p99 or 2 ms more, in virtual time.
+`--profile endurance --seed 1` runs an hour of peak load on twelve drives. It made 32 million writes, and no copy was dropped.
+[The journal](#what-still-fails) lists the seeds that still fail.

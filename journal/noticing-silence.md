@@ -46,7 +46,7 @@ the long limit, because a handshake or a sync may rightly be slow.
 On real processes, `holdfast stall --rate 1000 --tries 4` ran each whole cluster on one noisy 2-core virtual machine, where delays
 of tens of milliseconds are common and so lengthen the limit. The median and the worst stall were 90 and 94 ms for a killed server,
 233 and 253 for a silent drive, 215 and 513 for a silent server, 155 and 432 for a silent rack, and 263 and 373 with etcd's leader in
-it. [The later measurements](../docs/operating/limping.md#something-fails) include a quiet machine, where a killed server costs
+it. [The later measurements](limping.md#something-fails) include a quiet machine, where a killed server costs
 15 ms and a silent one 108.
 
 ## Asking the others

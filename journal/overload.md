@@ -59,7 +59,7 @@ twice what one shared link carries. Each run had a 2-core virtual machine to its
 
 The link carries about 260 writes a second, so the rate now holds. The second row was a surprise. A shard waits longer when its median peer
 is slow, but idle peers are never pinged, so they counted as quick. Now a late answer always starts a roll call, and the longer wait is
-four times the median where it was three. [Later measurements](../docs/operating/limping.md#everything-is-slow) give each server its own link.
+four times the median where it was three. [Later measurements](limping.md#everything-is-slow) give each server its own link.
 
 ## Not covered
 

@@ -5,6 +5,8 @@
 
 mod compaction;
 mod pages;
+#[cfg(test)]
+mod tests;
 
 use std::fs;
 use std::path::Path;

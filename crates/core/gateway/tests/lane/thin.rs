@@ -102,6 +102,22 @@ fn a_thin_export_finds_its_changes_in_a_few_requests() {
     assert_eq!(map(&mut rig, changes), (vec![901 * FAR], 2));
 }
 
+/// Each request looks up 32 objects before it looks ahead, and the next forgets what the groups told it.
+#[test]
+#[should_panic(expected = "messages for scattered changes")]
+fn known_bug_scattered_changes_cost_more_to_find_than_close_ones() {
+    let [close, scattered] = [1, 64].map(|objects_apart| {
+        let mut rig = grown(export());
+        let blocks = Vec::from_iter((0..32).map(|it| it * objects_apart * FAR));
+        blocks.iter().for_each(|&block| give_parent(&mut rig, 1, block, 7));
+        let before = rig.messages;
+        let changes = |offset, length| Request::Changes { offset, length, since: OLD };
+        assert_eq!(map(&mut rig, changes).0, blocks);
+        rig.messages - before
+    });
+    assert!(scattered <= close * 2, "{scattered} messages for scattered changes, against {close}");
+}
+
 /// The group has lost an acknowledged write, and has no room to take it again.
 #[test]
 fn a_thin_volume_is_not_taken_for_empty_where_data_is_on_its_way() {

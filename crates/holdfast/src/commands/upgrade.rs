@@ -31,9 +31,7 @@ impl Upgrade {
                 let heading = ["ROLE", "NAME", "STATE", "RELEASE", "COMMIT"].map(String::from);
                 print_table([heading].into_iter().chain(status.processes.into_iter().map(row)))?;
             }
-            Self::Finish if status.newest_release == status.active_release => {
-                eprintln!("{} There is nothing to finish.", summary(&status));
-            }
+            // The status shows a finish that has timed out as done, but this waits until it is saved.
             Self::Finish => {
                 eprintln!("{}", summary(&client.finish_upgrade(status.newest_release)?))
             }

@@ -9,6 +9,7 @@ use holdfast_campaign::{Cluster, eventually};
 use holdfast_manager::api::Status;
 use holdfast_runtime::{ClusterFile, ManagerAddress};
 
+use crate::map_rebuild::rebuild;
 use crate::support::{expect_at, noise, open, refused, save, spec};
 
 struct Manager(Child);
@@ -78,6 +79,62 @@ fn every_manager_is_replaced_and_three_become_five_with_no_restart_elsewhere() -
     save(&mut disk, &data)?;
     expect_at(&mut disk, 0, &data)?;
     cluster.volume("afterwards", "--size 1M")?;
+    cluster.finish()
+}
+
+/// Gives every manager another loopback address, in all of a stopped cluster's files.
+fn renumber(cluster: &Cluster, network: u8) -> Result<()> {
+    let file = ClusterFile::load(&cluster.dir().join("cluster.toml"))?;
+    for entry in fs::read_dir(cluster.dir())? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == "toml" || it == "json") {
+            let mut text = fs::read_to_string(&path)?;
+            for old in file.managers.iter().flat_map(|it| [it.wire, it.http]) {
+                text = text.replace(&old.to_string(), &format!("127.0.{network}.1:{}", old.port()));
+            }
+            fs::write(path, text)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_site_is_renumbered_with_its_etcd_and_then_without() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.volume("db", "--size 64M")?;
+    let mut data = noise(0, 4 << 20);
+    save(&mut open(&cluster, "db")?, &data)?;
+    for (network, loses_etcd) in [(8, false), (9, true)] {
+        cluster.wait_healthy()?;
+        cluster.cut_everything(1)?;
+        renumber(&cluster, network)?;
+        if loses_etcd {
+            fs::remove_dir_all(cluster.dir().join("etcd"))?;
+        }
+        cluster.start(&cluster.names(|it| it.name != "server3")?)?;
+        if loses_etcd {
+            eventually("enough drives for a rebuild", || rebuild(&cluster).map(Some))?;
+        }
+        let is_named = || Ok(cluster.run("status")?.contains("whose word counts").then_some(()));
+        eventually("status to name the old managers", is_named)?;
+        cluster.run("map confirm")?;
+        let mut disk = open(&cluster, "db")?;
+        expect_at(&mut disk, 0, &data)?;
+        data = noise(network.into(), data.len());
+        save(&mut disk, &data)?;
+        cluster.start(&["server3"])?;
+    }
+    cluster.run("wait control-plane --timeout 60s")?;
+    cluster.finish()
+}
+
+/// Only the managers know whether an earlier finish, which timed out, has been saved since.
+#[test]
+fn a_finish_asks_the_managers_even_if_the_release_is_shown_as_active() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("upgrade finish")?;
+    let is_listed = || Ok(cluster.run("audit --changes")?.contains("upgrade").then_some(()));
+    eventually("the call to be in the audit log", is_listed)?;
     cluster.finish()
 }
 

@@ -45,6 +45,7 @@ mod rolling;
 mod security;
 mod snapshots;
 mod space;
+mod sparse_merges;
 mod starvation;
 mod support;
 mod swaps;

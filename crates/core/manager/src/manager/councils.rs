@@ -63,10 +63,12 @@ impl Manager {
     }
 
     /// For an operator whose cluster file has too few of the council for them ever to agree to it.
-    pub(super) fn give_up_council(&self) -> Option<Edit> {
+    /// The command reaches every manager, and one may still have the file that lists the lost ones.
+    pub(super) fn give_up_council(&self, now: Time) -> Option<Edit> {
         let listed = &self.fleet.listed.members;
         let lost = self.map.council.as_ref().filter(|it| !it.is_mostly_among(listed))?;
         let edit = self.map.put(Record::Council(lost.followed_by(listed.clone())));
-        self.knows_the_managers().then(|| edit.saved(Saving::Afterwards))
+        (self.knows_the_managers() && self.do_most_run_with_this_file(now))
+            .then(|| edit.saved(Saving::Afterwards))
     }
 }

@@ -133,13 +133,18 @@ impl Manager {
 
     /// Whether most of such a council follow this map, and have the same managers in their cluster files.
     pub(super) fn do_most_list_the_same(&self, now: Time, council: &Council) -> bool {
-        let listed = self.fleet.listed.digest();
-        let agrees = |it: &Heard| {
-            it.testimony.listed == listed
-                && now - it.asked < OUT_OF_REACH
-                && self.follows(it, 0, Time::default())
-        };
+        let agrees =
+            |it: &Heard| self.lists_the_same(now, it) && self.follows(it, 0, Time::default());
         self.most_run_since(council, agrees).is_some()
+    }
+
+    /// Of those that it lists. They need not have a map yet.
+    pub(super) fn do_most_run_with_this_file(&self, now: Time) -> bool {
+        self.most_run_since(&self.fleet.listed, |it| self.lists_the_same(now, it)).is_some()
+    }
+
+    fn lists_the_same(&self, now: Time, heard: &Heard) -> bool {
+        heard.testimony.listed == self.fleet.listed.digest() && now - heard.asked < OUT_OF_REACH
     }
 
     /// Why a caller had better try another manager, if it had.

@@ -83,10 +83,6 @@ impl Recovered {
         it.take_groups(view);
         it.note_doubtful_volumes();
         it.take_electorate();
-        // Whoever rebuilds with other managers has lost the old ones.
-        let listed = &view.fleet.listed.members;
-        it.records
-            .retain(|_, it| !matches!(it, Record::Council(it) if !it.is_mostly_among(listed)));
         it.drop_stray_notices();
         it.note_unsurveyed_drives();
         it.note_unused_configs();

@@ -156,7 +156,7 @@ fn managers_that_are_all_lost_are_given_up_by_an_operator() {
 }
 
 #[test]
-fn a_rebuild_keeps_the_council_unless_it_is_made_by_other_managers() {
+fn a_rebuild_keeps_the_council_even_if_it_is_made_by_other_managers() {
     let mut world = with_a_volume();
     start_two_more(&mut world);
     lose_etcd_and_managers(&mut world);
@@ -171,5 +171,59 @@ fn a_rebuild_keeps_the_council_unless_it_is_made_by_other_managers() {
     replace_every_machine(&mut world);
     assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
     world.run(5);
+    world.call(0, show()).unwrap_err();
+    world.call(0, Request::ConfirmMap).unwrap();
     world.volume(1, grow());
+}
+
+/// Manager 2's machine is restored from a time when it was the only one, etcd and cluster file included.
+#[test]
+fn a_rebuild_under_an_old_cluster_file_makes_no_second_majority() {
+    let mut world = with_a_volume();
+    world.managers[2] = ManagerNode::new(world.now);
+    world.list_managers(2, &[2]);
+    world.managers[2].fork = Some(Default::default());
+    world.managers[..2].iter_mut().for_each(|it| it.deaf_to = [0, 1, 2].into());
+    world.managers[2].is_mute = true;
+    world.run(5);
+    assert_eq!(rebuild(&mut world, 2, APPLY).state, MapRebuildState::Done);
+    world.run(5);
+    let answers = [world.call(2, grow()), world.call(0, show())];
+    assert!(answers.iter().any(Result::is_err), "a stale answer: {answers:?}");
+}
+
+/// The command goes to every manager, and the one that is left of the old three has yet to get the new file.
+#[test]
+fn a_confirmation_does_not_bring_lost_managers_back() {
+    let mut world = with_a_volume();
+    for own in [1, 2] {
+        world.managers[own] = ManagerNode::new(world.now);
+        world.list_managers(own, &[0, 11, 12]);
+    }
+    world.run(6);
+    [2, 1, 0].into_iter().for_each(|it| drop(world.call(it, Request::ConfirmMap).unwrap()));
+    world.volume(1, grow());
+}
+
+#[test]
+fn a_change_ends_wherever_the_managers_restart_or_etcd_is_lost() {
+    for (steps, loses_etcd) in (1..=4).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = with_a_volume();
+        start_two_more(&mut world);
+        (0..3).for_each(|own| world.list_managers(own, &FIVE));
+        let until = world.etcd.revision() + steps;
+        let has_come = (0..10_000).any(|_| {
+            world.tick();
+            world.etcd.revision() >= until
+        });
+        assert!(has_come);
+        restart_managers(&mut world);
+        if loses_etcd {
+            world.etcd = Default::default();
+            assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
+        }
+        world.run(10);
+        assert!(answers_without(&mut world, &[1, 2]), "{steps} {loses_etcd}");
+        assert!(!answers_without(&mut world, &[2, 3, 4]), "{steps} {loses_etcd}");
+    }
 }

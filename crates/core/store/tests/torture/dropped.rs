@@ -72,6 +72,34 @@ fn a_ring_of_zeros_is_doubted_once_and_filled_to_its_end() {
     assert!(!has_zeros(&rig));
 }
 
+#[test]
+fn the_filling_of_a_long_ring_can_be_cut_again_and_again() {
+    let tuning = Tuning { journal_blocks: 5000, ..Tuning::for_drive(SMALL) };
+    let mut half_filled = 0;
+    for seed in 0..4 {
+        let mut rig = Rig::formatted(seed, 300 * SMALL, tuning);
+        let ring = rig.store().layout().journal.clone();
+        let filler = *rig.drive.image().block(ring.end - 1);
+        (1..9).for_each(|stamp| rig.commit(write(object(0), stamp as u16, 1, stamp)));
+        rig.power_cut();
+        let holding = |rig: &Rig, contents| {
+            Vec::from_iter(ring.clone().filter(|&it| *rig.drive.image().block(it) == contents))
+        };
+        let (unused, mut image) = (holding(&rig, filler), rig.drive.image().clone());
+        unused.iter().for_each(|&block| image.set_block(block, &ZEROS));
+        rig.drive.restore(image);
+        let mut events = 1;
+        while rig.open_within(false, events).map(Result::unwrap).is_none() {
+            rig.power_cut();
+            half_filled += usize::from((1..unused.len()).contains(&holding(&rig, ZEROS).len()));
+            events += 1 + events / 16;
+        }
+        assert_eq!((rig.verify(), dropped(&mut rig)), (0, [ANY, ANY]));
+        assert_eq!(holding(&rig, filler), unused);
+    }
+    assert!(half_filled >= 4, "only {half_filled} cuts fell among the fillers");
+}
+
 /// The whole ring is garbled here, as on a drive that has had another use.
 #[test]
 fn what_was_dropped_is_reported_until_a_start_is_counted() {

@@ -36,3 +36,10 @@ takes the earliest release, from the one it knows, that can express the value. A
 
 The limit is 250 ms, so only one run met it. Restarts of managers, which no request passes through, showed up to 389 ms, which points to the machine's load. But the
 longest wait of each run came in a server's restart, and no run was made on a quiet machine.
+
+## Trying to break it
+
+A separate model run read the writers for any that still name a fixed release, and found only the documented ones. It ran no second build.
+
+It found one fault. After a finish has timed out, the status shows the new release. So a repeated `upgrade finish` said "nothing to finish" and succeeded without calling a manager,
+although a loss of etcd could still undo it. The managers already hold such a call until the finish is saved, so the command now always makes it. The test shows only that the call is made.

@@ -89,3 +89,9 @@ The record's flag for a tail that was given up named no drive, so it also covere
 
 Seed 24 of `succession` said that a group doubted without cause. Both of its witnesses had torn journals, and the write had waited for nobody else but the dead survivor, so the wait was right.
 The check had also demanded a torn write of the successor, which was counted only afterwards. It now leaves that drive out. Seed 7400001 at `8ced887d` failed in the same words, and was not traced.
+
+## Cutting the power among the fillers
+
+A separate model run gave a drive eight saved writes and a ring of 5,000 blocks that was otherwise zeros, as release 1 leaves it. It cut the power ever later in the first opening, until one finished
+(`the_filling_of_a_long_ring…`). No write was lost, the doubt outlasted every cut, and the ring ended up filled. The test first compared whole blocks and failed, because a torn filler is whole if its header is.
+Cuts in a format were run only on a short ring, by `first_format::`. No real process was given a zeroed journal block.

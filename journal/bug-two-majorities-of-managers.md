@@ -21,3 +21,17 @@ rivals were heard, and would release the survivor. That is the model's mutant `H
 The simulator does not change its managers. Scripted tests, the model and one test on real processes do.
 
 **The model** checks one manager becoming three, and one of two being replaced, in 362,000 states each. One of three being replaced also held, in 4.4 million, which is too slow for the suite. Five managers did not finish in a minute.
+
+## Trying to break it
+
+A separate model run, which wrote none of this, attacked it with scripted tests and real processes.
+
+| Tried | Seen |
+|---|---|
+| A manager with an empty etcd and a file that lists only itself rebuilds the map. The other two hear no server. | **A stale answer.** The rebuild dropped the council without a word. That manager grew a volume, and the others showed the old size. A rebuild now always keeps the council, so only `map confirm` replaces it. |
+| `map confirm`, while the one manager that is left still has the old file | **It put the lost council back,** and every command failed again. A council is now installed only if most of it runs with the same file. |
+| Three become five. After each of the four writes to etcd, all restart, or etcd is lost too. | The change ended, with one majority. |
+| Real processes: every manager gets a new address while a rack is dark, with etcd and then without | Data intact. This caught a fault in the second fix: just after a rebuild the managers had not heard each other, and the command said "Confirmed" without acting. It now fails and says why. |
+
+Only read: votes of two councils that meet at a primary, which asks again; a fork that begins while a step is still an intent; the guards that a transaction shares.
+`map confirm` gives up silent drives along with the managers. The guide and `status` now say so.

@@ -7,6 +7,8 @@
 use holdfast_block::Time;
 
 use super::Manager;
+use crate::api::{Error, ErrorKind};
+use crate::decide::Step;
 use crate::decide::quorum::Quorum;
 use crate::etcd::Revision;
 use crate::mirror::{Council, Edit, Key, Record, Saving};
@@ -64,11 +66,19 @@ impl Manager {
 
     /// For an operator whose cluster file has too few of the council for them ever to agree to it.
     /// The command reaches every manager, and one may still have the file that lists the lost ones.
-    pub(super) fn give_up_council(&self, now: Time) -> Option<Edit> {
+    pub(super) fn give_up_council(&self, now: Time) -> Result<Step<()>, Error> {
         let listed = &self.fleet.listed.members;
-        let lost = self.map.council.as_ref().filter(|it| !it.is_mostly_among(listed))?;
+        let is_lost = |it: &&Council| self.knows_the_managers() && !it.is_mostly_among(listed);
+        let Some(lost) = self.map.council.as_ref().filter(is_lost) else {
+            return Ok(Step::Done(()));
+        };
+        if !self.do_most_run_with_this_file(now) {
+            return Err(ErrorKind::Unavailable.because(
+                "too few of the managers in this one's cluster file are running with that file to take \
+                 the old ones' place. Start them with the same file, and try again in a few seconds",
+            ));
+        }
         let edit = self.map.put(Record::Council(lost.followed_by(listed.clone())));
-        (self.knows_the_managers() && self.do_most_run_with_this_file(now))
-            .then(|| edit.saved(Saving::Afterwards))
+        Ok(Step::Edit(edit.saved(Saving::Afterwards)))
     }
 }

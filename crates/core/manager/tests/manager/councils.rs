@@ -201,7 +201,8 @@ fn a_confirmation_does_not_bring_lost_managers_back() {
         world.list_managers(own, &[0, 11, 12]);
     }
     world.run(6);
-    [2, 1, 0].into_iter().for_each(|it| drop(world.call(it, Request::ConfirmMap).unwrap()));
+    let have_agreed = [2, 1, 0].map(|it| world.call(it, Request::ConfirmMap).is_ok());
+    assert_eq!(have_agreed, [true, true, false]);
     world.volume(1, grow());
 }
 

@@ -82,8 +82,11 @@ fn the_filling_of_a_long_ring_can_be_cut_again_and_again() {
         let filler = *rig.drive.image().block(ring.end - 1);
         (1..9).for_each(|stamp| rig.commit(write(object(0), stamp as u16, 1, stamp)));
         rig.power_cut();
-        let holding = |rig: &Rig, contents| {
-            Vec::from_iter(ring.clone().filter(|&it| *rig.drive.image().block(it) == contents))
+        // A filler is whole if its header is.
+        let holding = |rig: &Rig, contents: [u8; BLOCK_BYTES]| {
+            Vec::from_iter(
+                ring.clone().filter(|&it| rig.drive.image().block(it)[..54] == contents[..54]),
+            )
         };
         let (unused, mut image) = (holding(&rig, filler), rig.drive.image().clone());
         unused.iter().for_each(|&block| image.set_block(block, &ZEROS));

@@ -40,3 +40,10 @@ Two changes followed that table. A catch-up still listed 512 objects at a time, 
 deleting those snapshots ran at three times the rate that was meant. So **1.5 times the calm p99 has not been shown**: the last figures are 2.5 to 2.8 times.
 
 In a profile, the longest stretches without a system call for the network were the store's checkpoints. On these 1.5 GiB drives a merge sets one off every second or two.
+
+## Trying to break it
+
+A separate model run found no fault. With real processes (`sparse_merges::`) it wrote and trimmed single blocks of 600 objects in four layers, the last while a server was away. It deleted each snapshot,
+cut the servers' power straight afterwards, and at the end read every object with each server dark in turn. The test does not check where in a merge each cut falls.
+
+Only read: a sync compares two pages only as far as the shorter reaches, so their sizes may differ. An erasure touches pulls and repairs as a prune did. An accepted loss is left out when an object is moved, and not when it is read ahead.

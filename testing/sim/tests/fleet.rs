@@ -87,3 +87,15 @@ fn a_fleet_keeps_its_promises_and_regains_speed_while_three_servers_limp() {
     assert!(limping.first_p99 > limping.calm_p99 * 2, "{limping:?}");
     assert!(limping.settled_p99 < limping.first_p99, "{limping:?}");
 }
+
+#[test]
+fn xx_overload() {
+    let get = |it| std::env::var(it).unwrap().parse::<usize>().unwrap();
+    let n = get("N");
+    let fleet = Fleet { racks: 15, servers: n, drives: get("D") as u16, gateways: n, volumes: n * 133, instant_drives: true, fewest_groups_per_volume: Some(4), copysets: Some(n * 12), ..small_fleet() };
+    let out = fleet.simulate_overload(get("M") as u32, &mut |c| if c.name == "overload" || c.name == "reading back" {
+        let per = |x: u64| (x as f64 / c.seconds / n as f64) as u64;
+        println!("M={} {} {:.1}s w={} f={} etcdKB={} wait={:?} {:?}", get("M"), c.name, c.seconds, per(c.writes), per(c.flushes), c.etcd_written_bytes / 1000, c.longest_wait, c.kinds().map(|(k, v)| format!("{}={}", k, per(v.messages))).join(" "));
+    });
+    println!("{:?}", out.err());
+}

@@ -10,6 +10,7 @@ mod etcd;
 mod guests;
 mod limps;
 mod network;
+mod overload;
 mod returns;
 mod staggered;
 mod step;

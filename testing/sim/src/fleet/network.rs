@@ -1,4 +1,4 @@
-//! A network with one latency and no limit to its bandwidth, and TCP's ways of failing.
+//! A network with one latency and no limit but its ports', and TCP's ways of failing.
 //!
 //! Invariant: whoever loses a message is told later that the link went down, and is told so before
 //! it hears from a later life of the same peer.
@@ -6,6 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
+use holdfast_block::Time;
 use holdfast_map::Endpoint;
 use holdfast_wire::Outgoing;
 
@@ -19,6 +20,23 @@ pub struct Connection {
     /// No life is 0, so that stands for a dial that nobody answered.
     lives: [u32; 2],
     is_doomed: bool,
+}
+
+/// A machine's way to the network. All its messages queue there, in both directions.
+pub struct Port {
+    for_each_message: Duration,
+    free_at: Time,
+}
+
+impl Port {
+    pub fn new(for_each_message: Duration) -> Self {
+        Self { for_each_message, free_at: Time(0) }
+    }
+
+    fn pass(&mut self, now: Time) -> Duration {
+        self.free_at = self.free_at.max(now) + self.for_each_message;
+        self.free_at - now
+    }
 }
 
 impl World {
@@ -58,7 +76,9 @@ impl World {
     }
 
     fn deliver(&mut self, from: Pid, to: Pid, input: Input) {
-        match self.processes[from].limp.delay {
+        let ports = [from, to].map(|it| self.processes[it].port).into_iter().flatten();
+        let queued = ports.map(|it| self.ports[it].pass(self.now)).max().unwrap_or_default();
+        match self.processes[from].limp.delay + queued {
             Duration::ZERO => self.in_flight.push((to, input)),
             delay => self.event_queue.push(self.now + delay, Event::Arrival(to, Box::new(input))),
         }

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::etcd::Etcd;
 use super::guests::{Guest, Mood};
-use super::network::Connection;
+use super::network::{Connection, Port};
 use super::{Costs, Fleet};
 use crate::dice::{Dice, micros};
 use crate::world::{CLUSTER, Core, EventQueue, Input, Limp, Pid};
@@ -50,6 +50,8 @@ pub struct Process {
     pub wake_at: Option<Time>,
     /// Only its delay and its pauses apply.
     pub limp: Limp,
+    /// Its place among the world's, if its network has a limit.
+    pub port: Option<usize>,
     name: String,
     starts: u32,
 }
@@ -75,6 +77,7 @@ pub struct World {
     pub connections: FxHashMap<(Pid, Pid), Connection>,
     pub in_flight: Vec<(Pid, Input)>,
     pub event_queue: EventQueue<Event>,
+    pub ports: Vec<Port>,
     pub etcd: Etcd,
     pub ready: Vec<Pid>,
     key: ChecksumKey,
@@ -109,6 +112,7 @@ impl World {
             connections: FxHashMap::default(),
             in_flight: Vec::new(),
             event_queue: EventQueue::default(),
+            ports: Vec::new(),
             etcd: Etcd::default(),
             ready: Vec::new(),
         };
@@ -147,6 +151,7 @@ impl World {
             is_ready: false,
             wake_at: None,
             limp: Limp::default(),
+            port: None,
         });
     }
 

@@ -67,6 +67,7 @@ impl SimulateFleet {
             going_dark: self.going_dark,
             copysets: self.copysets,
             fewest_groups_per_volume: self.fewest_groups_per_volume,
+            groups_per_volume: None,
             instant_drives: self.instant_drives,
             seed: self.seed,
         };

@@ -14,6 +14,7 @@ fn small_fleet() -> Fleet {
         going_dark: Duration::from_secs(10),
         copysets: None,
         fewest_groups_per_volume: None,
+        groups_per_volume: None,
         instant_drives: false,
         seed: 0,
     }
@@ -88,14 +89,24 @@ fn a_fleet_keeps_its_promises_and_regains_speed_while_three_servers_limp() {
     assert!(limping.settled_p99 < limping.first_p99, "{limping:?}");
 }
 
+/// Guests ask for about fifteen times what the slowest machine carries. It is the messages that ask after
+/// late answers which could fill the network, and so make more answers late.
 #[test]
-fn xx_overload() {
-    let get = |it| std::env::var(it).unwrap().parse::<usize>().unwrap();
-    let n = get("N");
-    let fleet = Fleet { racks: 15, servers: n, drives: get("D") as u16, gateways: n, volumes: n * 133, instant_drives: true, fewest_groups_per_volume: Some(4), copysets: Some(n * 12), ..small_fleet() };
-    let out = fleet.simulate_overload(get("M") as u32, &mut |c| if c.name == "overload" || c.name == "reading back" {
-        let per = |x: u64| (x as f64 / c.seconds / n as f64) as u64;
-        println!("M={} {} {:.1}s w={} f={} etcdKB={} wait={:?} {:?}", get("M"), c.name, c.seconds, per(c.writes), per(c.flushes), c.etcd_written_bytes / 1000, c.longest_wait, c.kinds().map(|(k, v)| format!("{}={}", k, per(v.messages))).join(" "));
-    });
-    println!("{:?}", out.err());
+fn a_full_network_carries_commits_and_deposes_nobody() {
+    let fleet = Fleet {
+        servers: 24,
+        racks: 15,
+        drives: 3,
+        gateways: 24,
+        volumes: 3192,
+        instant_drives: true,
+        groups_per_volume: Some(4),
+        copysets: Some(288),
+        ..small_fleet()
+    };
+    let costs = fleet.simulate_overload(40_000, &mut |_| {}).unwrap();
+    println!("{costs:?}");
+    let useful = costs.replication.messages + costs.checks.messages;
+    assert!(useful > costs.total().messages * 8 / 10, "{costs:?}");
+    assert!(costs.writes > 24 * 3000 && costs.longest_wait < Duration::from_secs(1), "{costs:?}");
 }

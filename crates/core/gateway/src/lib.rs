@@ -18,6 +18,7 @@ mod guest;
 mod handshake;
 mod host;
 mod idle_checks;
+mod lag;
 mod lane;
 mod lateness;
 mod link;

@@ -13,6 +13,7 @@ use holdfast_wire::{Message, Outgoing};
 use rustc_hash::FxHashMap;
 
 use crate::Timing;
+use crate::lag::{Lag, stretched};
 use crate::link::Link;
 use crate::lossy_paths::LossyPaths;
 use crate::outbox::Outbox;
@@ -28,6 +29,7 @@ pub struct Routes {
     links: FxHashMap<ShardId, Link>,
     lost: BTreeSet<GroupId>,
     silences: Silences,
+    pub lag: Lag,
     pub lossy_paths: LossyPaths,
 }
 
@@ -142,15 +144,27 @@ impl Routes {
         outbox: &mut Outbox,
         timers: &mut Timers,
     ) {
+        let mut is_overdue = trouble >= self.lag.of_requests(now, timing);
+        let mut unheard_for = Duration::ZERO;
+        if let Some(Site { shard, .. }) = self.groups[&id].primary()
+            && let Some(link) = self.links.get_mut(&shard)
+        {
+            let lag = self.lag.of_server(now, shard.server, timing);
+            if trouble < lag && !link.is_down() {
+                return;
+            }
+            let timing = &stretched(timing, lag);
+            let silence = link.doubt(now, trouble, timing, outbox, timers);
+            is_overdue |= silence > lag || link.is_down();
+            unheard_for = self.silences.complaint(now, shard.server, silence, &self.links, timing);
+        }
+        if !is_overdue {
+            return;
+        }
         if trouble >= LOST_AFTER {
             self.lost.insert(id);
         }
-        let unheard_for =
-            self.groups[&id].primary().map_or(Duration::ZERO, |Site { shard, .. }| {
-                let Some(link) = self.links.get_mut(&shard) else { return Duration::ZERO };
-                let unheard_for = link.doubt(now, trouble, timing, outbox, timers);
-                self.silences.complaint(now, shard.server, unheard_for, &self.links, timing)
-            });
+        let timing = &stretched(timing, self.lag.usual());
         let group = self.group(id);
         let (Some(route), Some((volume, claim))) = (&group.route, group.asker) else { return };
         if group.searched_at.is_some_and(|at| now - at < timing.reminder(trouble)) {
@@ -251,7 +265,12 @@ impl Routes {
         self.silences.hear(shard.server);
         let Some(link) = self.links.get_mut(&shard) else { return Default::default() };
         let was_down = link.is_down();
-        let listeners = link.handle_echo(now, vouched, timing, timers);
+        let listeners = link.handle_echo(
+            now,
+            vouched,
+            &stretched(timing, self.lag.of_server(now, shard.server, timing)),
+            timers,
+        );
         (if was_down { self.streams_at(shard) } else { Vec::new() }, listeners)
     }
 
@@ -280,6 +299,7 @@ impl Routes {
         timers: &mut Timers,
     ) -> bool {
         let Some(link) = self.links.get_mut(&shard) else { return false };
+        let timing = &stretched(timing, self.lag.of_server(now, shard.server, timing));
         let Some(trouble) = link.handle_timeout(now, at, timing, outbox, timers) else {
             return false;
         };

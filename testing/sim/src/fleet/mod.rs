@@ -49,6 +49,7 @@ pub struct Fleet {
     /// The managers' settings of these names, if not the usual ones.
     pub copysets: Option<usize>,
     pub fewest_groups_per_volume: Option<usize>,
+    pub groups_per_volume: Option<usize>,
     pub instant_drives: bool,
     pub seed: u64,
 }

@@ -93,6 +93,8 @@ impl World {
             &mut managers_config;
         *copysets = fleet.copysets.unwrap_or(*copysets);
         *fewest = fleet.fewest_groups_per_volume.unwrap_or(*fewest);
+        managers_config.groups_per_volume =
+            fleet.groups_per_volume.unwrap_or(managers_config.groups_per_volume);
         let mut world = Self {
             managers_config,
             drive_latency: if fleet.instant_drives {

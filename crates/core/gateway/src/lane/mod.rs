@@ -244,6 +244,7 @@ impl Lane {
     }
 
     fn handle_pong(&mut self, shard: ShardId, sent: Time, age: Option<Duration>) {
+        self.cx.routes.lag.note_echo(self.cx.now, shard.server, sent, &self.cx.config.timing);
         // An echo from the future was meant for an earlier process.
         if sent <= self.cx.now {
             let Context { now, routes, config, timers, .. } = &mut self.cx;

@@ -342,7 +342,9 @@ impl Links {
             if link.needs_ping(now, short, timing) {
                 link.ping(now, shard, post);
             }
-            if link.needs_roll_call(now, short, self.roll_call) {
+            // One for a peer that is known to be slow convicts nobody, and only times the others.
+            let is_of_use = short < timing.silence || now - self.roll_call >= timing.patience();
+            if is_of_use && link.needs_roll_call(now, short, self.roll_call) {
                 self.call_the_roll(now, timing, post);
             }
         }

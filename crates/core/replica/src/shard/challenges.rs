@@ -4,7 +4,7 @@
 //! and the answer waits for them. Otherwise every gateway would have to ask twice: their proofs all run
 //! out together, since all were dated from the same echo.
 //!
-//! Invariant: a proof's age is taken when it is sent, and no challenge waits longer than [`PATIENCE`].
+//! Invariant: a proof's age is taken when it is sent, and no challenge waits longer than [`LONGEST_PATIENCE`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,8 @@ use crate::context::Shared;
 
 /// Well under the time after which a gateway begins to doubt the shard.
 const PATIENCE: Duration = Duration::from_millis(10);
+/// Where most peers are slow, it waits as long as they take, up to this. Gateways allow for that too.
+const LONGEST_PATIENCE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Challenges {
@@ -26,9 +28,9 @@ pub struct Challenges {
 }
 
 impl Challenges {
-    pub fn handle(&mut self, now: Time, lane: LaneId, sent: u64) {
+    pub fn handle(&mut self, now: Time, lane: LaneId, sent: u64, peers_delay: Duration) {
         self.waiting.insert(lane, sent);
-        self.answer_by.get_or_insert(now + PATIENCE);
+        self.answer_by.get_or_insert(now + peers_delay.clamp(PATIENCE, LONGEST_PATIENCE));
     }
 
     pub fn handle_lane_down(&mut self, lane: LaneId) {
@@ -70,7 +72,7 @@ mod tests {
         shared.links.watch(shared.now, [(FOLLOWER, follower)].into_iter().collect());
         shared.now = shared.now + Duration::from_secs(1);
         let mut challenges = Challenges::default();
-        challenges.handle(shared.now, LANE, 5);
+        challenges.handle(shared.now, LANE, 5, Duration::ZERO);
         assert_eq!(sent(&mut challenges, &mut shared), [Message::ping(shared.now)]);
         (challenges, shared)
     }

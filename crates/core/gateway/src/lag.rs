@@ -1,0 +1,67 @@
+//! How slowly most servers answer, and so how long the lane waits before it asks after any one.
+//!
+//! Invariant: only answers count, so dead servers never make it wait. Each question is traffic, and at a
+//! fixed rate for each late group they would keep a full network full for ever.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_map::ServerId;
+
+use crate::config::Timing;
+
+/// An answer is late after so many of most servers' round trips, and so many of a slower one's.
+const USUAL_MARGIN: u32 = 4;
+const OWN_MARGIN: u32 = 2;
+
+#[derive(Default)]
+pub struct Lag {
+    /// When each last echoed a ping, and how long that had taken.
+    round_trips: BTreeMap<ServerId, (Time, Duration)>,
+    /// Their lower median and their longest, which take a look at every server.
+    usual: Duration,
+    slowest: Duration,
+    good_until: Time,
+}
+
+impl Lag {
+    pub fn note_echo(&mut self, now: Time, server: ServerId, sent: Time, timing: &Timing) {
+        self.round_trips.insert(server, (now, (now - sent).min(timing.give_up)));
+    }
+
+    fn update(&mut self, now: Time, timing: &Timing) {
+        if now >= self.good_until {
+            self.round_trips.retain(|_, (at, took)| now - *at < timing.silence + *took * 2);
+            let mut trips = Vec::from_iter(self.round_trips.values().map(|it| it.1));
+            self.slowest = trips.iter().copied().max().unwrap_or_default();
+            self.usual = match trips.len() {
+                ..2 => Duration::ZERO,
+                servers => *trips.select_nth_unstable((servers - 1) / 2).1,
+            };
+            self.good_until = now + timing.doubt / 10;
+        }
+    }
+
+    pub fn usual(&self) -> Duration {
+        self.usual * USUAL_MARGIN
+    }
+
+    /// A silence that is shorter than this is no sign that the server has failed.
+    pub fn of_server(&mut self, now: Time, server: ServerId, timing: &Timing) -> Duration {
+        self.update(now, timing);
+        let own = self.round_trips.get(&server).map_or(Duration::ZERO, |it| it.1);
+        (self.usual * USUAL_MARGIN).max(own * OWN_MARGIN)
+    }
+
+    /// The same for a request, which may wait for any server that follows its primary.
+    pub fn of_requests(&mut self, now: Time, timing: &Timing) -> Duration {
+        self.update(now, timing);
+        self.usual * USUAL_MARGIN + self.slowest * OWN_MARGIN
+    }
+}
+
+/// For repeating questions and starting afresh. Flushes are always judged by the timing as it is.
+pub fn stretched(timing: &Timing, lag: Duration) -> Timing {
+    Timing { doubt: timing.doubt.max(lag), give_up: timing.give_up.max(lag * 2), ..*timing }
+}

@@ -14,6 +14,7 @@ fn small_fleet() -> Fleet {
         going_dark: Duration::from_secs(10),
         copysets: None,
         fewest_groups_per_volume: None,
+        groups_per_volume: None,
         instant_drives: false,
         seed: 0,
     }
@@ -86,4 +87,26 @@ fn a_fleet_keeps_its_promises_and_regains_speed_while_three_servers_limp() {
         Fleet { drives: 2, volumes: 400, ..small_fleet() }.simulate_limps(&mut |_| {}).unwrap();
     assert!(limping.first_p99 > limping.calm_p99 * 2, "{limping:?}");
     assert!(limping.settled_p99 < limping.first_p99, "{limping:?}");
+}
+
+/// Guests ask for about fifteen times what the slowest machine carries. It is the messages that ask after
+/// late answers which could fill the network, and so make more answers late.
+#[test]
+fn a_full_network_carries_commits_and_deposes_nobody() {
+    let fleet = Fleet {
+        servers: 24,
+        racks: 15,
+        drives: 3,
+        gateways: 24,
+        volumes: 3192,
+        instant_drives: true,
+        groups_per_volume: Some(4),
+        copysets: Some(288),
+        ..small_fleet()
+    };
+    let costs = fleet.simulate_overload(40_000, &mut |_| {}).unwrap();
+    println!("{costs:?}");
+    let useful = costs.replication.messages + costs.checks.messages;
+    assert!(useful > costs.total().messages * 8 / 10, "{costs:?}");
+    assert!(costs.writes > 24 * 3000 && costs.longest_wait < Duration::from_secs(1), "{costs:?}");
 }

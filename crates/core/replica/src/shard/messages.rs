@@ -46,7 +46,7 @@ impl Shard {
                 word.handle_hailed(shard, stint, Time(sent));
             }
             (Endpoint::Lane(lane), Message::Challenge { sent }) => {
-                self.challenges.handle(now, lane, sent);
+                self.challenges.handle(now, lane, sent, links.common_delay());
             }
             (Endpoint::Manager(id), Message::Pong { sent }) => {
                 if self.managers.is_first_answer_to(Time(sent)) {

@@ -14,6 +14,8 @@ use crate::config::Timing;
 /// An answer is late after so many of most servers' round trips, and so many of a slower one's.
 const USUAL_MARGIN: u32 = 4;
 const OWN_MARGIN: u32 = 2;
+/// One machine that is later than this, while most are not, is at fault and not merely busy.
+const LONGEST_LONE_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Lag {
@@ -23,11 +25,25 @@ pub struct Lag {
     usual: Duration,
     slowest: Duration,
     good_until: Time,
+    /// When the lane last came back from a pause. Echoes of earlier pings may have lain unread.
+    resumed: Time,
 }
 
 impl Lag {
+    pub fn note_own_delay(&mut self, now: Time, delay: Duration) {
+        if delay > LONGEST_LONE_DELAY {
+            self.resumed = now;
+        }
+    }
+
     pub fn note_echo(&mut self, now: Time, server: ServerId, sent: Time, timing: &Timing) {
-        self.round_trips.insert(server, (now, (now - sent).min(timing.give_up)));
+        if (self.resumed..=now).contains(&sent) {
+            self.round_trips.insert(server, (now, (now - sent).min(timing.give_up)));
+        }
+    }
+
+    fn allowance(&self, round_trip: Duration) -> Duration {
+        round_trip.min(self.usual().max(LONGEST_LONE_DELAY)) * OWN_MARGIN
     }
 
     fn update(&mut self, now: Time, timing: &Timing) {
@@ -51,13 +67,13 @@ impl Lag {
     pub fn of_server(&mut self, now: Time, server: ServerId, timing: &Timing) -> Duration {
         self.update(now, timing);
         let own = self.round_trips.get(&server).map_or(Duration::ZERO, |it| it.1);
-        (self.usual * USUAL_MARGIN).max(own * OWN_MARGIN)
+        self.usual().max(self.allowance(own))
     }
 
     /// The same for a request, which may wait for any server that follows its primary.
     pub fn of_requests(&mut self, now: Time, timing: &Timing) -> Duration {
         self.update(now, timing);
-        self.usual * USUAL_MARGIN + self.slowest * OWN_MARGIN
+        self.usual() + self.allowance(self.slowest)
     }
 }
 

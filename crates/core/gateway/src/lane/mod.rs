@@ -247,6 +247,12 @@ impl Lane {
         });
     }
 
+    fn set_time(&mut self, now: Time) {
+        let due = self.cx.timers.next_alarm().map_or(now, |at| at.max(self.cx.now));
+        self.cx.routes.lag.note_own_delay(now, now - due);
+        self.cx.now = now;
+    }
+
     fn handle_pong(&mut self, shard: ShardId, sent: Time, age: Option<Duration>) {
         self.cx.routes.lag.note_echo(self.cx.now, shard.server, sent, &self.cx.config.timing);
         // An echo from the future was meant for an earlier process.
@@ -269,7 +275,7 @@ impl Lane {
 
 impl Node for Lane {
     fn handle_message(&mut self, now: Time, from: Endpoint, message: Message) {
-        self.cx.now = now;
+        self.set_time(now);
         match (from, message) {
             (Endpoint::Shard(shard), Message::ToLane(reply)) => {
                 // A shard closes streams unasked, so that does not show that it hears this lane.
@@ -297,7 +303,7 @@ impl Node for Lane {
     }
 
     fn handle_link_down(&mut self, now: Time, peer: Endpoint) {
-        self.cx.now = now;
+        self.set_time(now);
         match peer {
             Endpoint::Shard(shard) => self.cut(shard),
             Endpoint::Manager(_) => self.handle_manager_down(),
@@ -311,7 +317,7 @@ impl Node for Lane {
     }
 
     fn advance(&mut self, now: Time) {
-        self.cx.now = now;
+        self.set_time(now);
         while let Some((at, sleeper)) = self.cx.timers.pop_due(now) {
             match sleeper {
                 Sleeper::Stream(key) => {

@@ -61,7 +61,7 @@ impl Lane {
         pin: Option<&Pin>,
         waits_for_space: bool,
     ) {
-        self.cx.now = now;
+        self.set_time(now);
         let Some(client) = self.clients.get(&id) else { return };
         let stamp = self.cx.meter.arrive(now, client.volume, &request);
         let pin = pin.map(Pin::key);

@@ -23,6 +23,7 @@ mod restarts;
 mod retaining;
 mod rig;
 mod sharing;
+mod slow_servers;
 mod streams;
 mod thin;
 mod town;

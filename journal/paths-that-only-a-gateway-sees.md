@@ -28,3 +28,5 @@ That was not enough: the server passed its probation while it still flapped. Wor
 
 A healthy server was once put on probation because 0.5% of its writes were 2 ms late. One share, 0.4%, served for every threshold. It is now 2% at
 2 ms and 1% at 4 ms. Those figures are a judgement, and were not fitted to real hardware.
+
+With all of these rules, we offered six servers behind 100 Mbit/s links twice what they could carry, for 20 s. In that one run no copy was dropped, no lead moved and nobody went on probation.

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::Time;
+use holdfast_block::{Time, VolumeId};
 use holdfast_map::MapReceipt;
 use holdfast_wire::control::Tenure;
 
@@ -26,6 +26,8 @@ pub struct Context {
     pub outbox: Outbox,
     pub scheduler: Scheduler,
     pub timers: Timers,
+    /// The volumes that may have a large write half copied. They take a step in turn.
+    pub drafting: VecDeque<VolumeId>,
     pub completions: VecDeque<Completion>,
     /// The outcomes of visitors' requests, by tag.
     pub for_visitors: VecDeque<(u64, Result<Answer, Error>)>,

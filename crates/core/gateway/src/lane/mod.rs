@@ -77,6 +77,7 @@ impl Lane {
             outbox: Default::default(),
             timers: Default::default(),
             completions: VecDeque::new(),
+            drafting: VecDeque::new(),
             parent_reads: VecDeque::new(),
             for_visitors: VecDeque::new(),
             receipt: None,
@@ -337,6 +338,7 @@ impl Node for Lane {
             }
         }
         self.steer();
+        self.continue_drafting();
         self.give_turns();
         self.finish_parent_reads();
         self.proxied.send_answers(&mut self.cx);
@@ -347,7 +349,9 @@ impl Node for Lane {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let others = [self.cx.timers.next_alarm(), self.cx.scheduler.wake_at(self.cx.now)];
+        let drafting = self.cx.drafting.front().map(|_| self.cx.now);
+        let others =
+            [drafting, self.cx.timers.next_alarm(), self.cx.scheduler.wake_at(self.cx.now)];
         others.into_iter().flatten().chain([self.steer_at()]).min()
     }
 }

@@ -28,6 +28,14 @@ struct Tail {
     flushes: u64,
 }
 
+impl Tail {
+    fn leads_to(&self, bytes: &Range<u64>, flushes: u64, may_wrap: bool) -> bool {
+        let first_page = bytes.start..=bytes.end.min(bytes.start + LOG_PAGE_BYTES);
+        self.flushes < flushes
+            && (first_page.contains(&self.end) || may_wrap && self.origin == bytes.start)
+    }
+}
+
 /// Both lists have the newest first.
 #[derive(Default)]
 pub struct Appends {
@@ -40,10 +48,12 @@ pub struct Appends {
 }
 
 impl Appends {
+    /// Whether it has ever made an append.
     pub fn may_have_log(&self) -> bool {
         !self.logs.is_empty()
     }
 
+    /// Whether it has lately made one that continued another.
     pub fn has_log(&self) -> bool {
         self.log_lasts > 0
     }
@@ -63,18 +73,18 @@ impl Appends {
         self.vouched > 0
     }
 
+    pub fn would_append(&self, bytes: &Range<u64>) -> bool {
+        self.logs.iter().any(|it| it.leads_to(bytes, self.flushes, true))
+    }
+
     /// Returns whether it is an append. A write with FUA brings its own flush.
     ///
     /// When a log moves to a new file, its first append there waits behind all that is `held_back`,
     /// and as many more writes arrive meanwhile. It must still be remembered after those.
     pub fn note_write(&mut self, bytes: &Range<u64>, fua: bool, held_back: usize) -> bool {
         let flushes = self.flushes;
-        let is_continued = |tail: &Tail| {
-            (bytes.start..=bytes.end.min(bytes.start + LOG_PAGE_BYTES)).contains(&tail.end)
-        };
         let take = |tails: &mut VecDeque<Tail>, may_wrap: bool| {
-            let is_next = |it: &Tail| is_continued(it) || may_wrap && it.origin == bytes.start;
-            tails.remove(tails.iter().position(|it| it.flushes < flushes && is_next(it))?)
+            tails.remove(tails.iter().position(|it| it.leads_to(bytes, flushes, may_wrap))?)
         };
         let log = take(&mut self.logs, true);
         self.log_lasts = if log.is_some() { LOG_LASTS } else { self.log_lasts.saturating_sub(1) };

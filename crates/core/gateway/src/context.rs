@@ -89,6 +89,7 @@ rare_paths! {
     BlockLost => "gateway: lost block reported",
     FloodRestrained => "gateway: flood held back for others",
     BurstPaced => "gateway: burst acknowledged only when durable",
+    WriteDrafted => "gateway: large write staged in steps",
     FlushDoubted => "gateway: flush held by doubt",
     PrimaryMoved => "gateway: primary moved",
     GaveUp => "gateway: silent stream or link restarted",

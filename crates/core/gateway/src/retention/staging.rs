@@ -15,9 +15,6 @@ use super::layout::{self, Part, STAGED};
 use super::staged::{Draft, Found, Staged, WholeWrite, assemble};
 use crate::context::{Context, Rare};
 
-/// A draft grows by so much in one turn of the lane.
-const SLOTS_PER_STEP: usize = 16;
-
 impl Retention {
     /// False means that the host has no memory left.
     pub fn make_room_to_stage(&mut self, cx: &mut Context, write: &WholeWrite) -> bool {
@@ -39,7 +36,8 @@ impl Retention {
             return true;
         }
         let mut draft = self.take_draft(write);
-        let step = SLOTS_PER_STEP.min(write.slots() - draft.slots.len());
+        let step =
+            (cx.config.limits.fairness.bulk_window as usize).min(write.slots() - draft.slots.len());
         if !self.make_room(cx, step) {
             self.drop_draft(draft);
             return false;
@@ -48,6 +46,7 @@ impl Retention {
         let has_more = draft.slots.len() < write.slots();
         self.draft = Some(Box::new(Draft { is_wanted: true, ..draft }));
         if !cx.drafting.contains(&self.volume) {
+            cx.rare.count(Rare::WriteDrafted);
             cx.drafting.push_back(self.volume);
         }
         has_more

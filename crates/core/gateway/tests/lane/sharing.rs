@@ -232,6 +232,7 @@ fn beside_commits_a_large_write_is_staged_in_steps_and_still_done_whole_or_not_a
         let mut rig = with_a_log();
         let mut used = rig.host.used_bytes();
         rig.submit_as(CLIENT, Request::Write { offset: 0, data: varied_data().into(), fua: false });
+        assert_eq!(rig.lane.wake_at(), Some(rig.now));
         for _ in 0..turns {
             let before = std::mem::replace(&mut used, rig.host.used_bytes());
             assert!(used - before < 700 << 10, "{before} became {used}");

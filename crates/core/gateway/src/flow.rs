@@ -14,6 +14,8 @@ use holdfast_share::{Allowance, cost_of};
 const MEAN_OVER: Duration = Duration::from_millis(25);
 /// A larger request is bulk work in itself.
 const MOST_SMALL: u32 = cost_of(64);
+/// A larger one is never busy, unless it is an append.
+const MOST_BUSY: u32 = cost_of(4);
 const MOST_APPENDED: u32 = cost_of(256);
 /// A database's log and its file system's each have one under way.
 const MOST_APPENDS: u32 = 2;
@@ -181,7 +183,7 @@ impl Flow {
             Kind::SmallWrites | Kind::OtherWrites if is_committing && cost <= cost_of(2) => true,
             // The longer a log is kept waiting, the larger its next append, so only their number counts.
             Kind::Appends if self.requests <= MOST_APPENDS => true,
-            _ => depths <= BUSY_DEPTHS * busy_leeway,
+            _ => cost <= MOST_BUSY && depths <= BUSY_DEPTHS * busy_leeway,
         };
         if cost > if kind == Kind::Appends { MOST_APPENDED } else { MOST_SMALL } {
             return Class::Bulk;

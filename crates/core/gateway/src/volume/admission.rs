@@ -76,6 +76,18 @@ impl Volume {
         is_ours && is_open
     }
 
+    pub(super) fn kind_of_write(&self, bytes: &Range<u64>, is_append: bool) -> Kind {
+        let is_idle = |kind| self.outstanding.requests.unanswered_cost(kind) == 0;
+        let kind = Kind::of_write(bytes, self.appends.has_log());
+        // A log that goes on in a new file continues nothing.
+        let may_have_moved = self.appends.has_log()
+            && kind == Kind::OtherWrites
+            && is_idle(Kind::Appends)
+            && is_idle(kind);
+        let is_append = is_append && (self.appends.is_steady() || is_idle(Kind::Appends));
+        if is_append || may_have_moved { Kind::Appends } else { kind }
+    }
+
     /// Call it once for each request, when that has just begun.
     pub(super) fn judge(
         &mut self,

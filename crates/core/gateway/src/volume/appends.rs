@@ -13,7 +13,9 @@ const LOG_PAGE_BYTES: u64 = 8 << 10;
 /// While none is held back, few other writes come between two appends.
 const WRITES_REMEMBERED: usize = 16;
 /// A database's own log and its file system's, say, with some to spare for wrong guesses.
-const LOGS_REMEMBERED: usize = 4;
+const LOGS_REMEMBERED: usize = 6;
+/// One that has advanced so often is not forgotten for a new guess, unless it is one of several old ones.
+const SURE_AFTER: u8 = 4;
 /// A log counts as being in use until so many other writes have come since its last steady append.
 const LOG_LASTS: u16 = 256;
 /// A guest may begin as many commits at once as its queue has room for.
@@ -25,6 +27,8 @@ struct Tail {
     /// Where the writes that it continues began. A circular log comes back there.
     origin: u64,
     end: u64,
+    /// How many of them went further than the last. A busy page that is rewritten makes none.
+    advances: u8,
     flushes: u64,
 }
 
@@ -90,11 +94,21 @@ impl Appends {
         self.log_lasts = if log.is_some() { LOG_LASTS } else { self.log_lasts.saturating_sub(1) };
         let earlier = log.or_else(|| take(&mut self.others, false));
         let origin = earlier.map_or(bytes.start, |it| it.origin);
-        let (own, is_append) = (Tail { origin, end: bytes.end, flushes }, earlier.is_some());
+        let advances =
+            earlier.map_or(0, |it| it.advances.saturating_add((bytes.end > it.end).into()));
+        let (own, is_append) =
+            (Tail { origin, end: bytes.end, advances, flushes }, earlier.is_some());
         let (tails, most) = match is_append {
             true => (&mut self.logs, LOGS_REMEMBERED),
             false => (&mut self.others, WRITES_REMEMBERED + 2 * held_back),
         };
+        if is_append
+            && tails.len() == most
+            && let Some(guess) =
+                tails.iter().rposition(|it| it.advances < SURE_AFTER).filter(|&it| it >= most / 2)
+        {
+            tails.remove(guess);
+        }
         tails.truncate(most - 1);
         tails.push_front(own);
         self.vouched = self.vouched.saturating_sub(1);
@@ -102,5 +116,19 @@ impl Appends {
             self.note_flush();
         }
         is_append
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_is_followed_when_it_wraps_and_among_busy_pages() {
+        let mut appends = Appends::default();
+        let mut commit = |page: u64| appends.note_write(&(page << 13..(page + 1) << 13), true, 0);
+        assert!(!commit(0) && (1..9).all(&mut commit));
+        (0..80).for_each(|it| _ = commit(1000 + it % 10 * 50));
+        assert!(commit(9) && commit(0));
     }
 }

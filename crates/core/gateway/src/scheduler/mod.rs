@@ -36,8 +36,6 @@ const MOST_SLOWNESS: f32 = 4.0;
 const MOST_SHARDS: f32 = 2.0;
 /// Lanes that share a shard all hear the same good news, so each grows to only so many times its guarantee.
 const MOST_GROWTH: f32 = 4.0;
-/// On very quick drives, the threads and the network alone vary by this much.
-const BUSY_QUEUE: Duration = Duration::from_micros(150);
 /// The time of a larger message says more of its size than of the path.
 const MOST_TYPICAL: u32 = cost_of(8);
 /// Busy work is guaranteed this many times what bulk work is.
@@ -373,14 +371,13 @@ impl Scheduler {
         // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
         let rivals = self.links[&shard].rivals.max(1);
         let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
-        let (usual, slowness) = (self.usual(direction), self.slowness(direction));
-        let (windows, allowed) = match place {
-            Place::Busy => (
-                BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction),
-                usual * 3 / 2 + BUSY_QUEUE,
-            ),
-            _ => (shards.min(1.0) * slowness.min(MOST_SLOWNESS), usual * 9 / 8),
+        let windows = match place {
+            Place::Busy => {
+                BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction)
+            }
+            _ => shards.min(1.0) * self.slowness(direction).min(MOST_SLOWNESS),
         };
+        let allowed = self.usual(direction) * 9 / 8;
         let least = self.rules.bulk_window as f32 * windows;
         Terms { allowed, least, most: if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX } }
     }

@@ -234,8 +234,7 @@ impl<L: EventLoop> Worker<L> {
         (slot.outlook, slot.turn_began) = (outlook, began);
         let ended = now();
         slot.busy += ended - began;
-        static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NO_RUSH").is_err());
-        let is_rushed = *ON && has_several && self.rush.note_turn(began, ended);
+        let is_rushed = has_several && self.rush.note_turn(began, ended);
         if is_rushed || ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);

@@ -14,30 +14,6 @@ const SPARE_CORES: f64 = 0.5;
 const MARGIN: f64 = 0.9;
 const CALM_SPELL: Duration = Duration::from_secs(1);
 
-/// A worker that is this busy for so long has met a flood, and commits should not wait for the next reports.
-const RUSH_LOAD: f64 = 0.8;
-const RUSH_SPELL: Duration = Duration::from_millis(10);
-
-/// One worker's turns in the present spell.
-#[derive(Default)]
-pub(super) struct Rush {
-    began: Time,
-    busy: Duration,
-}
-
-impl Rush {
-    /// Returns whether a spell has just ended as a rush.
-    pub fn note_turn(&mut self, began: Time, ended: Time) -> bool {
-        // One long turn is a stall, which more workers would not mend.
-        self.busy += (ended - began).min(RUSH_SPELL / 4);
-        if ended - self.began < RUSH_SPELL {
-            return false;
-        }
-        let spell = std::mem::replace(self, Self { began: ended, busy: Duration::ZERO });
-        spell.busy.div_duration_f64(ended - spell.began) > RUSH_LOAD
-    }
-}
-
 pub(super) struct Staffing {
     /// For each loop, the share of the time that its turns have lately taken.
     loads: Vec<f64>,
@@ -115,19 +91,6 @@ mod tests {
         assert_eq!(carry(staffing, now, [0.5; 4], 1), 4);
         assert_eq!(carry(staffing, now, [0.0; 4], 5), 4);
         assert_eq!(carry(staffing, now, [0.0; 4], 20), 1);
-    }
-
-    #[test]
-    fn a_flood_is_a_rush_and_a_stall_is_not() {
-        let rushes = |turns: &[(u64, u64)]| {
-            let mut rush = Rush::default();
-            turns
-                .iter()
-                .any(|&(at, long)| rush.note_turn(Time(at * 1000), Time((at + long) * 1000)))
-        };
-        let each_millisecond = |long| Vec::from_iter((0..21).map(|it| (it * 1000, long)));
-        assert!(rushes(&each_millisecond(900)) && !rushes(&each_millisecond(600)));
-        assert!(!rushes(&[(0, 50_000)]));
     }
 
     #[test]

@@ -18,7 +18,6 @@ use rustix::io::Errno;
 use smallvec::SmallVec;
 
 use super::seat::Seat;
-use super::staffing::Rush;
 use super::{BUSY_NANOS, EventLoop, Next, Pool, Waiting};
 use crate::{Reactor, now};
 
@@ -91,7 +90,6 @@ pub(super) struct Worker<L> {
     arrivals: mpsc::Receiver<Slot<L>>,
     slots: Vec<Slot<L>>,
     seat: Seat,
-    rush: Rush,
 }
 
 impl<L: EventLoop> Worker<L> {
@@ -102,14 +100,7 @@ impl<L: EventLoop> Worker<L> {
         arrivals: mpsc::Receiver<Slot<L>>,
         waiting: &Waiting,
     ) -> io::Result<Self> {
-        Ok(Self {
-            index,
-            pool,
-            arrivals,
-            slots: Vec::new(),
-            seat: Seat::take(waiting, index)?,
-            rush: Rush::default(),
-        })
+        Ok(Self { index, pool, arrivals, slots: Vec::new(), seat: Seat::take(waiting, index)? })
     }
 
     pub fn run(mut self) -> io::Result<Infallible> {
@@ -217,7 +208,6 @@ impl<L: EventLoop> Worker<L> {
 
     /// For a loop whose events have just been collected.
     fn give_turn(&mut self, place: usize) -> io::Result<()> {
-        let has_several = self.slots.len() > 1;
         let slot = &mut self.slots[place];
         let (began, has_work) = (now(), slot.event_loop.has_work());
         let heard_at = slot.event_loop.reactor().read_sockets();
@@ -234,12 +224,11 @@ impl<L: EventLoop> Worker<L> {
         (slot.outlook, slot.turn_began) = (outlook, began);
         let ended = now();
         slot.busy += ended - began;
-        let is_rushed = has_several && self.rush.note_turn(began, ended);
-        if is_rushed || ended - slot.reported_at >= REPORT_LOAD_EVERY {
+        if ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);
             slot.load = mem::take(&mut slot.busy).div_duration_f64(span);
-            self.pool.report(ended, slot.index, slot.load, self.seat.can_poll() && !is_rushed)?;
+            self.pool.report(ended, slot.index, slot.load, self.seat.can_poll())?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Time, VolumeId};
+use holdfast_block::Time;
 use holdfast_map::MapReceipt;
 use holdfast_wire::control::Tenure;
 
@@ -28,8 +28,6 @@ pub struct Context {
     pub scheduler: Scheduler,
     pub idle_checks: IdleChecks,
     pub timers: Timers,
-    /// The volumes that may have a large write half copied. They take a step in turn.
-    pub drafting: VecDeque<VolumeId>,
     pub completions: VecDeque<Completion>,
     /// The outcomes of visitors' requests, by tag.
     pub for_visitors: VecDeque<(u64, Result<Answer, Error>)>,
@@ -91,7 +89,6 @@ rare_paths! {
     BlockLost => "gateway: lost block reported",
     FloodRestrained => "gateway: flood held back for others",
     BurstPaced => "gateway: burst acknowledged only when durable",
-    WriteDrafted => "gateway: large write staged in steps",
     FlushDoubted => "gateway: flush held by doubt",
     PrimaryMoved => "gateway: primary moved",
     GaveUp => "gateway: silent stream or link restarted",

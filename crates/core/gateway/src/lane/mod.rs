@@ -78,7 +78,6 @@ impl Lane {
             idle_checks: Default::default(),
             timers: Default::default(),
             completions: VecDeque::new(),
-            drafting: VecDeque::new(),
             parent_reads: VecDeque::new(),
             for_visitors: VecDeque::new(),
             receipt: None,
@@ -345,7 +344,6 @@ impl Node for Lane {
             }
         }
         self.steer();
-        self.continue_drafting();
         self.give_turns();
         self.finish_parent_reads();
         self.proxied.send_answers(&mut self.cx);
@@ -356,10 +354,8 @@ impl Node for Lane {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let Context { now, timers, scheduler, idle_checks, drafting, .. } = &self.cx;
-        let draft = drafting.front().map(|_| *now);
-        let others =
-            [draft, timers.next_alarm(), scheduler.wake_at(*now), idle_checks.wake_at(*now)];
+        let Context { now, timers, scheduler, idle_checks, .. } = &self.cx;
+        let others = [timers.next_alarm(), scheduler.wake_at(*now), idle_checks.wake_at(*now)];
         others.into_iter().flatten().chain([self.steer_at()]).min()
     }
 }

@@ -116,15 +116,6 @@ impl Lane {
         });
     }
 
-    /// A write that is being drafted is parked, and each look at it takes the draft a step further.
-    pub(super) fn continue_drafting(&mut self) {
-        let Some(id) = self.cx.drafting.pop_front() else { return };
-        if self.with_volume(id, |volume, _| volume.review_draft()) == Some(true) {
-            self.cx.drafting.push_back(id);
-        }
-        self.unpark(id);
-    }
-
     /// Looks again at each parked request. Those that must still wait are parked again.
     pub(super) fn unpark(&mut self, volume: VolumeId) {
         self.parked.take(volume).into_iter().for_each(|waiting| self.route(waiting));

@@ -44,9 +44,7 @@ pub struct Retention {
     /// By the ticket of each write's first slot.
     kept: BTreeMap<u64, GuestId>,
     next_ticket: u64,
-    /// With those of the draft.
     staged_slots: usize,
-    draft: Option<Box<staged::Draft>>,
     /// The number of the last write that was staged.
     last_staged: u64,
     /// The most slots that have been in use since [`Self::reclaim`].
@@ -87,7 +85,6 @@ impl Retention {
             kept: BTreeMap::new(),
             next_ticket: 1,
             staged_slots: 0,
-            draft: None,
             last_staged: 0,
             peak_slots: 0,
             starved: false,
@@ -302,7 +299,6 @@ impl Retention {
     pub fn discard(&mut self, cx: &mut Context) {
         let guests = std::mem::take(&mut self.kept).into_values().collect();
         (self.region, self.slots, self.staged_slots, self.free) = (None, 0, 0, Vec::new());
-        self.draft = None;
         bar_and_remove(cx, self.volume, &self.name, guests);
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Checksum, ChecksumKey, LayerId};
+use holdfast_block::{BLOCK_BYTES, ChecksumKey, LayerId};
 
 use super::layout::{self, Garbled, Part, STAGED, Slot, Slots};
 use crate::{MAX_DATA_BYTES, Region, SECTOR_BYTES};
@@ -23,24 +23,6 @@ pub struct WholeWrite {
 /// Proof that a write is staged. Only [`unstage`](super::Retention::unstage) uses it up.
 #[must_use]
 pub struct Staged(pub(super) Slots);
-
-/// The data of a write that is about to be staged, as far as that has been copied. Its slots have no
-/// descriptors, so to the next process they are free.
-#[derive(Default)]
-pub(super) struct Draft {
-    pub data: Bytes,
-    pub slots: Slots,
-    pub checksums: Vec<Checksum>,
-    /// Its write has been looked at since the last step began, and so is still waiting.
-    pub is_wanted: bool,
-}
-
-impl Draft {
-    /// It keeps its data alive, so no other bytes can be at that address.
-    pub fn is_for(&self, write: &WholeWrite) -> bool {
-        write.data.as_deref().is_some_and(|data| std::ptr::eq(data, &*self.data))
-    }
-}
 
 impl WholeWrite {
     pub(super) fn slots(&self) -> usize {

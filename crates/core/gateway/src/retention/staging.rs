@@ -12,95 +12,39 @@ use holdfast_block::{BLOCK_BYTES, ChecksumKey};
 
 use super::Retention;
 use super::layout::{self, Part, STAGED};
-use super::staged::{Draft, Found, Staged, WholeWrite, assemble};
+use super::staged::{Found, Staged, WholeWrite, assemble};
 use crate::context::{Context, Rare};
 
 impl Retention {
     /// False means that the host has no memory left.
     pub fn make_room_to_stage(&mut self, cx: &mut Context, write: &WholeWrite) -> bool {
-        let drafted = self.draft.as_ref().filter(|it| it.is_for(write));
-        self.make_room(cx, write.slots() - drafted.map_or(0, |it| it.slots.len()))
-    }
-
-    fn make_room(&mut self, cx: &mut Context, slots: usize) -> bool {
-        let has_room = self.free.len() >= slots || self.grow(cx, slots);
+        let has_room = self.free.len() >= write.slots() || self.grow(cx, write.slots());
         if !has_room {
             cx.rare.count(Rare::RetentionFull);
         }
         has_room
     }
 
-    /// Does a little of the work of staging, for one write at a time. Returns whether more is to be done.
-    pub fn draft(&mut self, cx: &mut Context, write: &WholeWrite) -> bool {
-        if self.draft.as_ref().is_some_and(|it| !it.is_for(write)) {
-            return true;
-        }
-        let mut draft = self.take_draft(write);
-        let step =
-            (cx.config.limits.fairness.bulk_window as usize).min(write.slots() - draft.slots.len());
-        if !self.make_room(cx, step) {
-            self.drop_draft(draft);
-            return false;
-        }
-        self.extend_draft(cx, &mut draft, step);
-        let has_more = draft.slots.len() < write.slots();
-        self.draft = Some(Box::new(Draft { is_wanted: true, ..draft }));
-        if !cx.drafting.contains(&self.volume) {
-            cx.rare.count(Rare::WriteDrafted);
-            cx.drafting.push_back(self.volume);
-        }
-        has_more
-    }
-
-    /// Drops a draft that nobody has added to since the last call. Returns whether one is left.
-    pub fn review_draft(&mut self) -> bool {
-        if let Some(draft) = self.draft.take_if(|it| !std::mem::take(&mut it.is_wanted)) {
-            self.drop_draft(*draft);
-        }
-        self.draft.is_some()
-    }
-
-    fn drop_draft(&mut self, draft: Draft) {
-        self.staged_slots -= draft.slots.len();
-        self.free.extend(draft.slots);
-    }
-
-    fn take_draft(&mut self, write: &WholeWrite) -> Draft {
-        let new = || Draft { data: write.data.clone().unwrap_or_default(), ..Draft::default() };
-        self.draft.take_if(|it| it.is_for(write)).map_or_else(new, |it| *it)
-    }
-
-    fn extend_draft(&mut self, cx: &mut Context, draft: &mut Draft, count: usize) {
-        let slots = self.take_slots(cx, count).expect("a write of several pieces waits for room");
-        let region = self.region.as_deref_mut().expect("it has slots");
-        let mut chunks = draft.data.chunks(BLOCK_BYTES).skip(draft.slots.len());
-        for slot in slots {
-            let bytes = chunks.next().unwrap_or_default();
-            draft.checksums.push(cx.config.key.of_bytes(bytes));
-            region.write(slot.data_offset(), bytes);
-            draft.slots.push(slot);
-        }
-        self.staged_slots += count;
-    }
-
     pub fn stage(&mut self, cx: &mut Context, write: &WholeWrite) -> Staged {
-        let mut draft = self.take_draft(write);
-        let lacking = write.slots() - draft.slots.len();
-        self.extend_draft(cx, &mut draft, lacking);
-        let Draft { slots, checksums, .. } = draft;
+        let (data, needed) = (write.data.as_deref().unwrap_or_default(), write.slots());
+        let slots = self.take_slots(cx, needed).expect("a write of several pieces waits for room");
         let (region, key) = (self.region.as_deref_mut().expect("it has slots"), &cx.config.key);
+        let mut chunks = data.chunks(BLOCK_BYTES);
         self.last_staged += 1;
-        for ((index, slot), checksum) in (0..).zip(&slots).zip(checksums) {
+        for (index, slot) in (0..).zip(&slots) {
+            let bytes = chunks.next().unwrap_or_default();
             let part = Part {
-                checksum: checksum.0.into(),
+                checksum: key.of_bytes(bytes).0.into(),
                 offset: write.bytes.start.into(),
                 length: ((write.bytes.end - write.bytes.start) as u32).into(),
                 layer: write.layer.0.into(),
                 has_data: write.data.is_some().into(),
                 index: index.into(),
             };
+            region.write(slot.data_offset(), bytes);
             layout::store(region, key, slot.descriptor_offset(), STAGED | self.last_staged, &part);
         }
+        self.staged_slots += needed;
         Staged(slots)
     }
 

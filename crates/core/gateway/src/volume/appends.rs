@@ -77,10 +77,6 @@ impl Appends {
         self.vouched > 0
     }
 
-    pub fn would_append(&self, bytes: &Range<u64>) -> bool {
-        self.logs.iter().any(|it| it.leads_to(bytes, self.flushes, true))
-    }
-
     /// Returns whether it is an append. A write with FUA brings its own flush.
     ///
     /// When a log moves to a new file, its first append there waits behind all that is `held_back`,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use holdfast_block::LayerId;
 use holdfast_gateway::{Answer, Fairness, Limits, Request};
 use holdfast_map::RateLimits;
-use holdfast_wire::Node;
 
 use crate::rig::*;
 
@@ -208,57 +207,4 @@ fn a_busy_committer_is_no_flood() {
         rig.save();
         assert!(!rig.groups[0].last_was_heavy, "{round}");
     }
-}
-
-/// Its own volume's log is in use, so its bulk work makes way in the lane.
-fn with_a_log() -> Rig {
-    let mut rig = Rig::new();
-    for block in 4 * FAR..4 * FAR + 3 {
-        assert_eq!(rig.ask(write(block, 1)), DONE);
-        rig.save();
-        assert_eq!(rig.ask(Request::Flush), DONE);
-    }
-    rig
-}
-
-fn varied_data() -> Vec<u8> {
-    (0..FAR * BLOCK).map(|it| (it / BLOCK + it) as u8).collect()
-}
-
-#[test]
-fn beside_commits_a_large_write_is_staged_in_steps_and_still_done_whole_or_not_at_all() {
-    let all = Request::Read { offset: 0, length: (FAR * BLOCK) as u32 };
-    for (turns, expected) in [(5, vec![0; (FAR * BLOCK) as usize]), (20, varied_data())] {
-        let mut rig = with_a_log();
-        let mut used = rig.host.used_bytes();
-        rig.submit_as(CLIENT, Request::Write { offset: 0, data: varied_data().into(), fua: false });
-        assert_eq!(rig.lane.wake_at(), Some(rig.now));
-        for _ in 0..turns {
-            let before = std::mem::replace(&mut used, rig.host.used_bytes());
-            assert!(used - before < 700 << 10, "{before} became {used}");
-            rig.lane.advance(rig.now);
-        }
-        rig.restart();
-        (0..20).for_each(|_| rig.save());
-        assert!(rig.ask(all.clone()) == Some(Ok(Answer::Data(expected.into()))), "{turns}");
-    }
-}
-
-#[test]
-fn a_read_waits_for_a_write_that_is_being_staged() {
-    let mut rig = with_a_log();
-    let tags = [long_write(7), read(3)].map(|it| rig.submit_as(CLIENT, it));
-    (0..40).for_each(|_| rig.save());
-    assert_eq!(tags.map(|it| rig.answer(it)), [DONE, filled(7)]);
-}
-
-#[test]
-fn a_write_whose_client_leaves_while_it_is_staged_leaves_nothing() {
-    let mut rig = with_a_log();
-    rig.submit_as(CLIENT, long_write(7));
-    rig.leave(CLIENT);
-    rig.pass(3);
-    assert!(rig.lane.is_drained() && rig.lane.wake_at() > Some(rig.now));
-    rig.connect();
-    assert_eq!(rig.ask(read(0)), filled(0));
 }

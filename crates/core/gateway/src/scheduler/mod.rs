@@ -311,7 +311,12 @@ impl Scheduler {
             [ticket.direction as usize];
         path.note_answer(now, took, overload.is_held(now));
         if Tier::of(ticket.class) == Tier::Awaited {
-            overload.note_answer(now, ticket.cost, path.long_queue_has_lasted(now), is_waiting);
+            overload.note_answer(
+                now,
+                ticket.cost,
+                path.long_queue_has_lasted(now, took),
+                is_waiting,
+            );
         }
         // Very many links may share one wire, so the rest is guaranteed under one small request.
         let allowed = path.allowed_queue(now, is_crowded && overload.is_held(now));

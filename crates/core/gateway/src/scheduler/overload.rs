@@ -11,6 +11,7 @@ use holdfast_block::Time;
 const BEGINS_AFTER: Duration = Duration::from_millis(50);
 const DRAINS_WITHIN: Duration = Duration::from_secs(2);
 const RATE_OVER: Duration = Duration::from_millis(200);
+const PEAK_OVER: Duration = Duration::from_secs(2);
 const HELD_FOR: Duration = Duration::from_millis(500);
 const FUTILE_FOR: Duration = Duration::from_secs(30);
 
@@ -19,6 +20,8 @@ pub struct Overload {
     state: State,
     /// The cost of the work that it could have held back, answered in about the last [`RATE_OVER`].
     carried: f32,
+    /// The most that this has lately been. Just after a stall it is too low to judge by.
+    peak: f32,
     answered_at: Time,
 }
 
@@ -45,11 +48,10 @@ impl Overload {
     pub fn note_answer(&mut self, now: Time, cost: u32, stood: Duration, is_waiting: bool) {
         let span = now - std::mem::replace(&mut self.answered_at, now);
         self.carried = self.carried / (1.0 + span.div_duration_f32(RATE_OVER)) + cost as f32;
+        self.peak = self.carried.max(self.peak / (1.0 + span.div_duration_f32(PEAK_OVER)));
         let held = |enough| State::Held { enough, until: now + HELD_FOR };
         self.state = match self.state {
-            State::Clear if (BEGINS_AFTER..DRAINS_WITHIN).contains(&stood) => {
-                held(self.carried / 3.0)
-            }
+            State::Clear if (BEGINS_AFTER..DRAINS_WITHIN).contains(&stood) => held(self.peak / 2.0),
             State::Held { enough, until } if is_waiting && now < until => {
                 match self.carried >= enough && stood < DRAINS_WITHIN {
                     true => held(enough),

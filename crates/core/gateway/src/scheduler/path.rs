@@ -59,8 +59,9 @@ impl Path {
         }
     }
 
-    pub fn long_queue_has_lasted(&self, now: Time) -> Duration {
-        self.long_queued.has_lasted(now).unwrap_or_default()
+    /// It counts only if the request that `took` so long was sent since. Others may just have met a stall.
+    pub fn long_queue_has_lasted(&self, now: Time, took: Duration) -> Duration {
+        self.long_queued.has_lasted(now).filter(|&it| it >= took).unwrap_or_default()
     }
 
     /// What an answer may take with no queue: as far above the usual time as the quickest is below it.

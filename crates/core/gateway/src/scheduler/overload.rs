@@ -13,7 +13,7 @@ const DRAINS_WITHIN: Duration = Duration::from_secs(2);
 const RATE_OVER: Duration = Duration::from_millis(200);
 const PEAK_OVER: Duration = Duration::from_secs(2);
 const HELD_FOR: Duration = Duration::from_millis(500);
-const FUTILE_FOR: Duration = Duration::from_secs(30);
+const FUTILE_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Overload {
@@ -51,12 +51,15 @@ impl Overload {
         self.peak = self.carried.max(self.peak / (1.0 + span.div_duration_f32(PEAK_OVER)));
         let held = |enough| State::Held { enough, until: now + HELD_FOR };
         self.state = match self.state {
-            State::Clear if (BEGINS_AFTER..DRAINS_WITHIN).contains(&stood) => held(self.peak / 2.0),
-            State::Held { enough, until } if is_waiting && now < until => {
-                match self.carried >= enough && stood < DRAINS_WITHIN {
-                    true => held(enough),
-                    false => State::Futile { until: now + FUTILE_FOR },
-                }
+            State::Clear if (BEGINS_AFTER..DRAINS_WITHIN).contains(&stood) => held(self.peak / 3.0),
+            State::Held { enough, .. }
+                if is_waiting && self.carried >= enough && stood < DRAINS_WITHIN =>
+            {
+                held(enough)
+            }
+            // One lost packet stops a link for 200 ms, so a short dip says nothing.
+            State::Held { until, .. } if is_waiting && now >= until => {
+                State::Futile { until: until + FUTILE_FOR }
             }
             State::Held { until, .. } | State::Futile { until } if now >= until => State::Clear,
             same => same,

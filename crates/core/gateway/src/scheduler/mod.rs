@@ -324,6 +324,7 @@ impl Scheduler {
             Tier::Prompt => (PROMPT_QUEUE, 1.0),
             // Floods alone may have the longer queue, in which their requests make larger batches.
             Tier::Bulk if is_crowded => (allowed / 2, 0.25),
+            Tier::Awaited if overload.is_futile(now) => (allowed, 2.0),
             _ => (allowed, 0.25),
         };
         let least = requests * cost_of(1) as f32;

@@ -10,9 +10,9 @@ use holdfast_block::Time;
 /// For how long a long queue stands before it is taken for an overload's, and for none of the gateways' making.
 const BEGINS_AFTER: Duration = Duration::from_millis(50);
 const DRAINS_WITHIN: Duration = Duration::from_secs(2);
-const RATE_OVER: Duration = Duration::from_millis(200);
+const RATE_OVER: Duration = Duration::from_millis(100);
 const PEAK_OVER: Duration = Duration::from_secs(2);
-const HELD_FOR: Duration = Duration::from_millis(500);
+const HELD_FOR: Duration = Duration::from_millis(400);
 const FUTILE_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -42,6 +42,10 @@ enum State {
 impl Overload {
     pub fn is_held(&self, now: Time) -> bool {
         matches!(self.state, State::Held { until, .. } if now < until)
+    }
+
+    pub fn is_futile(&self, now: Time) -> bool {
+        matches!(self.state, State::Futile { until } if now < until)
     }
 
     /// A long queue has `stood` so long on its path.

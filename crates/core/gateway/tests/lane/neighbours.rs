@@ -273,3 +273,14 @@ fn a_floods_own_queue_never_becomes_the_usual_delay() {
     let [early, _, late] = [2000, 28_000, 2000].map(|span| p99(&town.run(span)[..4]));
     assert!(late < early * 5 / 4, "{early:?} {late:?}");
 }
+
+#[test]
+#[should_panic = "as the surge began"]
+fn known_bug_steady_volumes_wait_as_an_overload_begins() {
+    let mut town = Town::new(4, THIN);
+    town.add(16, 0..4, commits(78));
+    town.run(3000);
+    town.add(40, 0..4, commits(280));
+    let wait = p99(&town.run(1000)[..16]);
+    assert!(wait < micros(50_000), "{wait:?} as the surge began");
+}

@@ -208,3 +208,21 @@ fn a_busy_committer_is_no_flood() {
         assert!(!rig.groups[0].last_was_heavy, "{round}");
     }
 }
+
+#[test]
+fn beside_commits_a_floods_memory_is_given_back_a_little_at_a_time() {
+    let mut rig = Rig::new();
+    let tag = rig.begin(Request::Write { offset: 0, data: vec![1; 16 << 20].into(), fua: false });
+    while rig.answer(tag).is_none() {
+        rig.save();
+    }
+    rig.save();
+    let swollen = rig.host.used_bytes();
+    for _ in 0..600 {
+        let before = rig.host.used_bytes();
+        assert_eq!(rig.ask(read(0)), filled(1));
+        rig.pass(5);
+        assert!(before - rig.host.used_bytes() <= 2 << 20);
+    }
+    assert!(rig.host.used_bytes() < swollen);
+}

@@ -10,6 +10,7 @@ mod object;
 mod padding;
 mod prefetch;
 mod time;
+pub mod trial;
 mod version;
 mod volume_id;
 

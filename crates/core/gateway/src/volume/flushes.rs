@@ -137,7 +137,12 @@ impl Flushes {
             return cx.idle_checks.give_back(self.volume);
         };
         self.turn = Turn::UsedFor(last.arrival.number);
-        streams.favourite().check(cx, last.arrival);
+        (if holdfast_block::trial::on(8) {
+            &mut streams[self.last_stripe]
+        } else {
+            streams.favourite()
+        })
+        .check(cx, last.arrival);
     }
 
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {

@@ -10,7 +10,6 @@ mod object;
 mod padding;
 mod prefetch;
 mod time;
-pub mod trial;
 mod version;
 mod volume_id;
 

@@ -12,9 +12,6 @@ const LINE_BYTES: usize = 64;
 /// The value's own bytes, and not what it points to.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    if crate::trial::on(0) {
-        return;
-    }
     let start = std::ptr::from_ref(value).cast::<u8>();
     let end = start.addr().wrapping_add(size_of_val(value));
     for line in start.addr() / LINE_BYTES..end.div_ceil(LINE_BYTES) {
@@ -25,9 +22,6 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 /// Its first item, or the place where that will go.
 #[inline]
 pub fn prefetch_front<T>(queue: &VecDeque<T>) {
-    if crate::trial::on(0) {
-        return;
-    }
     let start = queue.as_slices().0.as_ptr().cast::<u8>();
     (0..size_of::<T>()).step_by(LINE_BYTES).for_each(|at| prefetch_line(start.wrapping_add(at)));
 }

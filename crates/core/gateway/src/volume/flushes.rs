@@ -137,12 +137,7 @@ impl Flushes {
             return cx.idle_checks.give_back(self.volume);
         };
         self.turn = Turn::UsedFor(last.arrival.number);
-        (if holdfast_block::trial::on(8) {
-            &mut streams[self.last_stripe]
-        } else {
-            streams.favourite()
-        })
-        .check(cx, last.arrival);
+        streams.favourite().check(cx, last.arrival);
     }
 
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {

@@ -77,10 +77,6 @@ impl Stripes {
     /// See [`Stream::vouches_for`].
     pub fn all_vouch_for(&mut self, cx: &mut Context, asked_at: Time) -> bool {
         self.streams.iter().zip(&mut self.summaries).all(|(stream, summary)| {
-            if holdfast_block::trial::on(7) {
-                summary.quiet = None;
-                return stream.vouches_for(cx, asked_at);
-            }
             if summary.quiet.is_some_and(|it| asked_at <= it.vouches_until) {
                 return true;
             }

@@ -151,9 +151,7 @@ impl Drive {
 
     /// Only the arrival of its twin can change it from outside.
     pub fn is_idle(&self, now: Time) -> bool {
-        !holdfast_block::trial::on(1)
-            && self.idle_until.is_some_and(|until| now < until)
-            && self.claimant.refusal().is_none()
+        self.idle_until.is_some_and(|until| now < until) && self.claimant.refusal().is_none()
     }
 
     /// It has done all that it can, so its neighbours' turns may pass it over.

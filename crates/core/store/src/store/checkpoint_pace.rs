@@ -110,7 +110,7 @@ impl CheckpointPace {
         } else if owed < SHORT_STEP && !hurries && now < self.paid_at + PAUSE {
             Turn::NotBefore(self.paid_at + PAUSE)
         } else if !load.is_serving && now > self.paid_at {
-            Turn::Now(if holdfast_block::trial::on(10) { 1 } else { SHORT_STEP })
+            Turn::Now(SHORT_STEP)
         } else if now >= waiting_since + PATIENCE {
             Turn::Now(if hurries { IN_A_HURRY } else { SHORT_STEP })
         } else {

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 
-/// The workers together keep this many cores' time free, so that a request seldom finds a queue. A
-/// lone worker may thus be half busy, and each of two may be three quarters busy.
-const SPARE_CORES: f64 = 0.5;
+/// Of a worker with several loops. Each worker has a queue of its own, which others' spare time does not
+/// shorten. At two thirds, commit p99 nearly trebled: journal/cold-state.md.
+const MOST_LOAD: f64 = 0.5;
 /// Fewer workers must manage with this share of what they may carry, or they would soon be too few.
 const MARGIN: f64 = 0.9;
 const CALM_SPELL: Duration = Duration::from_secs(1);
@@ -54,7 +54,7 @@ impl Staffing {
     }
 
     fn can_carry(&self, workers: usize, margin: f64) -> bool {
-        let most = margin * (1.0 - SPARE_CORES / workers as f64);
+        let most = margin * MOST_LOAD;
         (0..workers).all(|worker| {
             let own = self.loads[worker..].iter().step_by(workers);
             own.len() == 1 || own.sum::<f64>() <= most
@@ -87,8 +87,8 @@ mod tests {
         assert_eq!(carry(staffing, now, [0.12; 4], 50), 1);
         assert_eq!(carry(staffing, now, [0.13; 4], 1), 2);
         assert_eq!(carry(staffing, now, [0.12; 4], 50), 2, "it is too close to the limit");
-        assert_eq!(carry(staffing, now, [0.37; 4], 50), 2);
-        assert_eq!(carry(staffing, now, [0.5; 4], 1), 4);
+        assert_eq!(carry(staffing, now, [0.25; 4], 50), 2);
+        assert_eq!(carry(staffing, now, [0.26; 4], 1), 4);
         assert_eq!(carry(staffing, now, [0.0; 4], 5), 4);
         assert_eq!(carry(staffing, now, [0.0; 4], 20), 1);
     }

@@ -36,8 +36,6 @@ const MOST_SLOWNESS: f32 = 4.0;
 const MOST_SHARDS: f32 = 2.0;
 /// Lanes that share a shard all hear the same good news, so each grows to only so many times its guarantee.
 const MOST_GROWTH: f32 = 4.0;
-/// On very quick drives, the threads and the network alone vary by this much.
-const BUSY_QUEUE: Duration = Duration::from_micros(150);
 /// The time of a larger message says more of its size than of the path.
 const MOST_TYPICAL: u32 = cost_of(8);
 /// Busy work is guaranteed this many times what bulk work is.
@@ -84,12 +82,28 @@ pub struct Ticket {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
-    /// A link's, for prompt work and for all the rest.
-    Prompt(ShardId),
-    Link(ShardId),
+    Link(ShardId, Tier),
     /// The lane's own, for each of these classes.
     Busy,
     Bulk,
+}
+
+/// A link has a gate for each. The later yield to a shorter queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Prompt,
+    Awaited,
+    Bulk,
+}
+
+impl Tier {
+    fn of(class: Class) -> Self {
+        match class {
+            Class::Prompt { .. } => Self::Prompt,
+            Class::Light | Class::Busy => Self::Awaited,
+            Class::Bulk | Class::Background => Self::Bulk,
+        }
+    }
 }
 
 type GateId = (Place, Direction);
@@ -100,8 +114,7 @@ struct Gate {
 }
 
 struct Link {
-    prompt: [Gate; 2],
-    gates: [Gate; 2],
+    gates: [[Gate; 2]; 3],
     paths: [Path; 2],
     /// What the shard last said of them.
     rivals: u8,
@@ -151,14 +164,13 @@ impl Scheduler {
 
     fn link(&mut self, shard: ShardId) -> &mut Link {
         let pair = |halves| Gate::pair(halves * self.rules.first_window / 2);
-        let new = || Link { prompt: pair(3), gates: pair(2), paths: Default::default(), rivals: 0 };
+        let new = || Link { gates: [3, 2, 2].map(pair), paths: Default::default(), rivals: 0 };
         self.links.entry(shard).or_insert_with(new)
     }
 
     fn gate(&mut self, (place, direction): GateId) -> &mut Gate {
         let gates = match place {
-            Place::Prompt(shard) => &mut self.link(shard).prompt,
-            Place::Link(shard) => &mut self.link(shard).gates,
+            Place::Link(shard, tier) => &mut self.link(shard).gates[tier as usize],
             Place::Busy => &mut self.busy,
             Place::Bulk => &mut self.bulk,
         };
@@ -167,8 +179,7 @@ impl Scheduler {
 
     fn opens_at(&self, (place, direction): GateId) -> Time {
         let gates = match place {
-            Place::Prompt(shard) => &self.links[&shard].prompt,
-            Place::Link(shard) => &self.links[&shard].gates,
+            Place::Link(shard, tier) => &self.links[&shard].gates[tier as usize],
             Place::Busy => &self.busy,
             Place::Bulk => &self.bulk,
         };
@@ -245,8 +256,9 @@ impl Scheduler {
         direction: Direction,
     ) -> u16 {
         let link = shard.and_then(|it| self.links.get(&it));
-        let mut size =
-            link.map_or(self.rules.first_window, |it| it.gates[direction as usize].window.size());
+        let mut size = link.map_or(self.rules.first_window, |it| {
+            it.gates[Tier::Bulk as usize][direction as usize].window.size()
+        });
         if self.is_crowded(now, volume, shard) {
             size = size.min(self.bulk_window(direction) / 2);
         }
@@ -257,7 +269,7 @@ impl Scheduler {
     /// If the message may not leave now, its sender will be called.
     pub fn try_send(&mut self, now: Time, bid: Bid) -> Option<Ticket> {
         let Bid { volume, sender, shard, direction, class, cost, since } = bid;
-        let link = if class.is_prompt() { Place::Prompt(shard) } else { Place::Link(shard) };
+        let link = Place::Link(shard, Tier::of(class));
         let lane = Some(if class == Class::Busy { Place::Busy } else { Place::Bulk })
             .filter(|_| class >= Class::Busy && self.is_crowded(now, volume, Some(shard)));
         let needed = || [link].into_iter().chain(lane).map(|place| (place, direction));
@@ -293,19 +305,27 @@ impl Scheduler {
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
-        let is_waiting = !self.gate((Place::Link(ticket.shard), ticket.direction)).line.is_empty();
+        let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
         let overload = &mut self.overloads[ticket.direction as usize];
         let path = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths
             [ticket.direction as usize];
         path.note_answer(now, took, overload.is_held(now));
-        if !ticket.class.is_prompt() {
-            overload.note_answer(now, ticket.cost, path.long_queue_has_lasted(now), is_waiting);
+        if Tier::of(ticket.class) == Tier::Awaited {
+            overload.note_answer(
+                now,
+                ticket.cost,
+                path.long_queue_has_lasted(now, took),
+                is_waiting,
+            );
         }
         // Very many links may share one wire, so the rest is guaranteed under one small request.
-        let (queue, requests) = match place {
-            Place::Prompt(_) => (PROMPT_QUEUE, 1.0),
+        let allowed = path.allowed_queue(now, is_crowded && overload.is_held(now));
+        let (queue, requests) = match Tier::of(ticket.class) {
+            Tier::Prompt => (PROMPT_QUEUE, 1.0),
             // Floods alone may have the longer queue, in which their requests make larger batches.
-            _ => (path.allowed_queue(now, is_crowded && overload.is_held(now)), 0.25),
+            Tier::Bulk if is_crowded => (allowed / 2, 0.25),
+            Tier::Awaited if overload.is_futile(now) => (allowed, 2.0),
+            _ => (allowed, 0.25),
         };
         let least = requests * cost_of(1) as f32;
         let terms = Terms { allowed: path.distance() + queue, least, most: f32::MAX };
@@ -357,18 +377,13 @@ impl Scheduler {
         // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
         let rivals = self.links[&shard].rivals.max(1);
         let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
-        let (usual, slowness) = (self.usual(direction), self.slowness(direction));
-        let (windows, allowed) = match place {
-            Place::Busy => (
-                BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction),
-                usual * 3 / 2 + BUSY_QUEUE,
-            ),
-            _ => (
-                shards.min(1.0)
-                    * slowness.min(MOST_SLOWNESS).max(self.present_slowness(direction) / slowness),
-                usual * 9 / 8,
-            ),
+        let windows = match place {
+            Place::Busy => {
+                BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction)
+            }
+            _ => shards.min(1.0) * self.slowness(direction).min(MOST_SLOWNESS),
         };
+        let allowed = self.usual(direction) * 9 / 8;
         let least = self.rules.bulk_window as f32 * windows;
         Terms { allowed, least, most: if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX } }
     }

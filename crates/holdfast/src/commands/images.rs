@@ -18,7 +18,7 @@ use holdfast_map::AttachmentId;
 use holdfast_runtime::client::{Client, Deletion, Guest, Opening};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::holds::{give_back, hold};
+use super::holds::{end_stopped_try, give_back, hold};
 use crate::listing::binary_stdout;
 
 pub fn import(
@@ -69,7 +69,9 @@ pub fn create_unfinished(client: &Client, new: NewVolume, timeout: Duration) -> 
     if if_found(client.show(name))?.is_some() {
         bail!("a volume named {name:?} already exists; choose another name");
     }
-    if_found(client.delete(&unfinished, Deletion::default(), timeout)).with_context(|| {
+    let cleared = end_stopped_try(client, &unfinished, timeout)
+        .and_then(|()| Ok(if_found(client.delete(&unfinished, Deletion::default(), timeout))?));
+    cleared.with_context(|| {
         format!(
             "another import of {name} has not finished. Wait for it, or end it with `holdfast volume \
              delete --force {unfinished}`"
@@ -111,7 +113,7 @@ pub fn complete(
 }
 
 /// Leaves the volume detached.
-pub fn fill(
+fn fill(
     client: &Client,
     name: &str,
     timeout: Duration,

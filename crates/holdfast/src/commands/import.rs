@@ -1,7 +1,7 @@
 //! `holdfast volume import`.
 //!
 //! Invariant: no guest is given a volume that holds part of an image. A new volume has another name until it is
-//! complete. An existing one is held by a named attachment, which only a complete import gives back.
+//! complete. One that is filled by comparing is held by a named attachment, which only a complete import gives back.
 
 use std::fs::File;
 use std::io::IsTerminal;
@@ -13,11 +13,10 @@ use anyhow::{Context, Result, bail, ensure};
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Applied, Image, KeyFile, Source};
 use holdfast_manager::api::{AttachmentInfo, NewVolume, VolumeInfo, import_name};
-use holdfast_map::AttachmentId;
 use holdfast_nbd::client as nbd;
-use holdfast_runtime::client::{Client, Deletion};
+use holdfast_runtime::client::Client;
 
-use super::holds::{give_back, hold};
+use super::holds::{give_back, hold, last_try};
 use super::hypervisor::{FormatName, choose, parse_key_file};
 use super::images::{self, if_found};
 use super::project::Owner;
@@ -115,7 +114,8 @@ fn size_for(source: &Source) -> Result<u64> {
         .context("no volume is that large")
 }
 
-/// What an earlier try has left is used, if it was made in the same way.
+/// What an earlier try has left is used, if it was made in the same way and that try still holds it. Taking
+/// its hold makes it fail. Any other command could go on to name a volume in which this one has written.
 fn create(
     client: &Client,
     source: Source,
@@ -126,22 +126,19 @@ fn create(
     if if_found(client.show(name))?.is_some() {
         bail!("a volume named {name:?} already exists; choose another name, or give --overwrite");
     }
-    let new = NewVolume { name: unfinished.clone(), size_bytes: size_for(&source)?, ..new };
+    let new = NewVolume { size_bytes: size_for(&source)?, ..new };
     let is_alike = |it: &VolumeInfo| {
-        (it.size_bytes, &it.labels) == (new.size_bytes, &new.labels)
+        last_try(it).is_some()
+            && (it.size_bytes, &it.labels) == (new.size_bytes, &new.labels)
             && it.project == new.project.as_deref().unwrap_or("default")
             && new.serial.as_ref().is_none_or(|serial| *serial == it.serial)
     };
     let volume = match if_found(client.show(unfinished))?.filter(is_alike) {
         Some(volume) => volume,
-        None => {
-            if_found(client.delete(unfinished, Deletion::default(), timeout))
-                .with_context(|| format!("another import of {name} has not finished"))?;
-            client.create_volume(new)?
-        }
+        None => images::create_unfinished(client, new, timeout)?,
     };
     let own = client.about(&volume);
-    let filled = images::fill(&own, unfinished, timeout, |it| copy(source, &it.attachment));
+    let filled = hold(&own, &volume, timeout).and_then(|held| copy(&own, source, &held, timeout));
     filled.and_then(|()| Ok(client.rename(&volume, name)?)).with_context(|| {
         format!("{name} is unfinished. Repeat the import to resume it, or delete {unfinished}")
     })
@@ -149,6 +146,10 @@ fn create(
 
 fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> Result<VolumeInfo> {
     let (volume, size) = (client.count_clients(name, timeout)?, size_for(&source)?);
+    ensure!(
+        !volume.protected,
+        "{name} is protected; if you mean this, first run `holdfast volume unprotect {name}`"
+    );
     let sizes = format!("the image takes {size} bytes, and {name} has {}", volume.size_bytes);
     ensure!(
         size >= volume.size_bytes,
@@ -160,7 +161,7 @@ fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> 
     );
     let client = client.about(&volume);
     let own = hold(&client, &volume, timeout)?;
-    copy(source, &own).and_then(|()| give_back(&client, &own, timeout)).with_context(|| {
+    copy(&client, source, &own, timeout).with_context(|| {
         format!(
             "{name} may hold part of the image, so nothing can attach it. Repeat the import to resume it. To give \
              up, run `holdfast volume release {}`, and roll back to a snapshot",
@@ -170,15 +171,13 @@ fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> 
     Ok(client.show(name)?)
 }
 
-fn copy(source: Source, own: &AttachmentInfo) -> Result<()> {
-    // Two imports can share an unnamed attachment. A named one is this import's alone.
-    let alone = if own.holder.is_none() { AttachmentId::ALONE } else { "" };
-    let uri = own.uri.replacen(&own.id, &[&own.id, alone].concat(), 1);
-    let volume = nbd::Client::connect(&uri.parse()?).with_context(|| {
+/// Gives the volume back if it succeeds.
+fn copy(client: &Client, source: Source, own: &AttachmentInfo, timeout: Duration) -> Result<()> {
+    let volume = nbd::Client::connect(&own.uri.parse()?).with_context(|| {
         format!("cannot open it on gateway {}, which must be this machine's", own.gateway)
     })?;
     let Applied { written_bytes, zeroed_bytes } =
         holdfast_hypervisor::apply(source, volume, images::progress_bar()?)?;
     eprintln!("Wrote {} and zeroed {}", format_size(written_bytes), format_size(zeroed_bytes));
-    Ok(())
+    give_back(client, own, timeout)
 }

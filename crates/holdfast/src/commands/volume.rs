@@ -393,6 +393,9 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             if json { print_json(&volume) } else { Ok(()) }
         }
         Action::Delete { name, with_snapshots, force, purge } => {
+            if !force {
+                super::holds::end_stopped_try(&client, &name, timeout)?;
+            }
             let id = client.delete(&name, Deletion { with_snapshots, force, purge }, timeout)?;
             eprintln!("Deleted {name}");
             // The delete has succeeded, whatever becomes of this look.

@@ -74,6 +74,11 @@ fn a_broken_pipe_gives_no_volume_and_a_repeat_resumes() -> Result<()> {
     File::options().write(true).open(cluster.dir().join("in"))?.write_all(&noise(2, MIB))?;
     says(&cluster, "$H volume import <(cat in) db --size '20 MiB'", "Wrote 5M")?;
     shell::run(&mut bash(&cluster, "same in db"))?;
+    refused(
+        &mut bash(&cluster, "$H volume import - other --size 1M <in"),
+        "or delete _importing.other",
+    )?;
+    cluster.run("volume delete _importing.other")?;
     cluster.finish()
 }
 
@@ -108,6 +113,8 @@ fn no_guest_has_a_volume_while_it_is_overwritten() -> Result<()> {
     refused(&mut bash(&cluster, import), "in use")?;
     expect_at(&mut guest, 0, &old)?;
     guest.disconnect();
+    refused(&mut bash(&cluster, &format!("$H volume protect db; {import}")), "is protected")?;
+    cluster.run("volume unprotect db")?;
     refused(&mut bash(&cluster, &import.replace("16M", "8M")), "cannot shrink")?;
     refused(&mut bash(&cluster, &import.replace("16M", "32M")), "volume resize")?;
 
@@ -132,4 +139,57 @@ fn no_guest_has_a_volume_while_it_is_overwritten() -> Result<()> {
         Ok((!json(&cluster, "volume show db")?.to_string().contains("-import/")).then_some(()))
     })?;
     cluster.finish()
+}
+
+/// Runs the script once for each of a command's first messages, with `$v` as a name of its own. `stop ARGUMENTS`
+/// begins that command, and stops it after the message. `go` lets it end, and gives its status.
+/// The images `a` and `b` take 1 MiB each.
+fn at_each_step(steps: usize, script: &str) -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    fs::write(cluster.dir().join("a"), noise(1, MIB))?;
+    fs::write(cluster.dir().join("b"), noise(2, MIB))?;
+    let functions = r#"
+        stop() {
+            strace -o $v.trace -e trace=sendto -e inject=sendto:signal=STOP:when=$step $H "$@" <a &
+            until grep -qs 'stopped by\|exited with' $v.trace; do sleep 0.05; done
+        }
+        go() { kill -CONT $(pgrep -P $!) || true; wait $!; }"#;
+    std::thread::scope(|scope| {
+        let runs = Vec::from_iter((1..=steps).map(|step| {
+            let mut run = bash(&cluster, &format!("step={step} v=v{step}{functions}\n{script}"));
+            scope.spawn(move || shell::run(&mut run))
+        }));
+        runs.into_iter().try_for_each(|it| it.join().unwrap().map(drop))
+    })?;
+    cluster.finish()
+}
+
+#[test]
+fn a_slow_import_never_names_what_a_rival_has_written() -> Result<()> {
+    at_each_step(
+        24,
+        r#"for source in 'a --format raw' '- --size 1M'; do
+            v=${v}x
+            stop volume import $source $v
+            cat b b | $H volume import - $v --size 1M || sleep 0.3
+            if go; then same a $v; fi
+        done"#,
+    )
+}
+
+#[test]
+fn a_slow_overwrite_takes_nothing_from_a_guest() -> Result<()> {
+    at_each_step(
+        10,
+        "$H volume create $v --size 1M
+        $H volume import - $v --size 1M --overwrite </dev/null || sleep 0.5
+        stop volume import - $v --size 1M --overwrite
+        if $H volume import - $v --size 1M --overwrite <b && $H volume attach $v --holder vm; then
+            go || true
+            $H volume show $v | grep 'active on gateway1 for vm'
+            same b \"$v --holder vm\"
+        else
+            go || true
+        fi",
+    )
 }

@@ -70,3 +70,26 @@ fn a_commit_needs_no_turn_even_if_another_flush_has_taken_its_write() {
     rig.save();
     assert_eq!(flushes.map(|it| rig.answer(it)), [DONE, DONE]);
 }
+
+#[test]
+fn trouble_in_line_or_in_a_turn_neither_answers_a_flush_nor_strands_it() {
+    let troubles: [fn(&mut Rig); 3] = [
+        |_| {},
+        |rig| rig.groups.iter_mut().for_each(|it| it.fail_over()),
+        |rig| rig.groups.iter_mut().for_each(|it| it.cut_power()),
+    ];
+    for (trouble, after) in troubles.into_iter().flat_map(|it| [10, 60, 200].map(|ms| (it, ms))) {
+        let mut rig = Rig::new();
+        crowd(&mut rig);
+        rig.groups.iter_mut().for_each(|it| it.is_alone = true);
+        let first = rig.begin(Request::Flush);
+        rig.pass(after);
+        trouble(&mut rig);
+        let flushes = [first, rig.begin(Request::Flush)];
+        rig.pass(500);
+        assert_eq!(flushes.map(|it| rig.answer(it)), [None, None], "{after}");
+        rig.groups.iter_mut().for_each(|it| it.is_alone = false);
+        rig.pass(5000);
+        assert_eq!(flushes.map(|it| rig.answer(it)), [DONE, DONE], "{after}");
+    }
+}

@@ -68,12 +68,12 @@ pub fn set<'a>(
     let moves = tenancy.project != volume.tenancy.project;
     let counter =
         if moves { map.put(Record::LastVolume(map.last_volume)) } else { Default::default() };
-    Ok(Step::Edit(
-        counter.and(projects::save_within_quota(
-            map,
-            VolumeRecord { spec, tenancy, ..volume.clone() },
-        )?),
-    ))
+    // Whoever began a job may have no say in the new project.
+    let errand = volume.errand.clone().filter(|it| !moves || it.work.only_tidies());
+    Ok(Step::Edit(counter.and(projects::save_within_quota(
+        map,
+        VolumeRecord { spec, tenancy, errand, ..volume.clone() },
+    )?)))
 }
 
 pub fn check_unprotected(volume: &VolumeRecord) -> Result<(), Error> {

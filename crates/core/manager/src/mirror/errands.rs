@@ -45,6 +45,13 @@ pub enum Work {
     Detach,
 }
 
+impl Work {
+    /// It puts the attachment back as its job found it.
+    pub fn only_tidies(&self) -> bool {
+        matches!(self, Self::Reattach { .. } | Self::Detach)
+    }
+}
+
 impl VolumeRecord {
     pub fn strike_lapsed_errand(&mut self) {
         if !self.errand_stands() {

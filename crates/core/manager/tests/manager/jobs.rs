@@ -132,6 +132,20 @@ fn a_delete_spares_a_later_snapshot_protection_or_undelete() {
 }
 
 #[test]
+fn a_job_does_not_follow_its_volume_into_another_project() {
+    for request in [delete, rollback] {
+        let mut world = attached();
+        crate::projects::project(&mut world, "acme", Default::default());
+        let request = request(&mut world);
+        let job = ask(&mut world, request);
+        let settings = VolumeSettings { project: Some("acme".into()), ..Default::default() };
+        run(&mut world, [Request::Set { name: "db".into(), settings }]);
+        gateway_makes(&mut world, Move::Yield);
+        assert_eq!(state(&mut world, &job), JobState::Cancelled, "{job:?}");
+    }
+}
+
+#[test]
 fn a_job_that_is_late_or_would_be_refused_disturbs_no_gateway() {
     let mut world = attached();
     let (id, seen) = (show(&mut world).id, revision(&mut world));

@@ -175,6 +175,7 @@ impl Client {
             |now: &VolumeInfo| now.attachments.first().is_none_or(|it| it.current) || holds(now);
         let was_incoming =
             at(&volume, here).is_some_and(|it| it.state == AttachmentState::Incoming);
+        let guest = at(&volume, here).map(|it| it.holder.clone());
         let was_reporting = volume.attachments.first().is_some_and(|it| it.ready);
         let patience = if was_reporting { SILENCE } else { SETTLE };
         let volume = self.watch(volume, patience.min(timeout), is_known)?;
@@ -200,6 +201,9 @@ impl Client {
             )),
             (_, None) if was_incoming => conflict(format!("{name}: {}", Refusal::CalledOff)),
             (_, None) => conflict(format!("{name} has left gateway {here} meanwhile; try again")),
+            (_, Some(now)) if guest.is_some_and(|it| it != now.holder) => {
+                conflict(format!("{name} has been given to another guest meanwhile"))
+            }
             (_, Some(attachment)) if is_ready(&volume) => {
                 let uri = self.uri_from_here(attachment.uri);
                 Ok(Opening { volume, attachment: AttachmentInfo { uri, ..attachment } })

@@ -104,21 +104,28 @@ fn a_flush_needs_fresh_word_from_each_group_that_took_writes_or_else_from_one() 
 
 #[test]
 fn flushes_that_wait_together_share_a_check_that_was_sent_after_them_all() {
-    let mut rig = Rig::new();
-    let first = [(); 50].map(|()| rig.submit_as(CLIENT, Request::Flush));
-    rig.collect();
-    rig.groups[0].step();
-    rig.now = rig.now + JUST_TOO_OLD;
-    let later = [(); 50].map(|()| {
+    for follows_a_write in [false, true] {
+        let mut rig = Rig::new();
+        if follows_a_write {
+            assert_eq!(rig.ask(write(0, 1)), DONE);
+            rig.save();
+            rig.pass(3);
+        }
+        let first = [(); 50].map(|()| rig.submit_as(CLIENT, Request::Flush));
         rig.collect();
-        rig.submit_as(CLIENT, Request::Flush)
-    });
-    rig.groups[0].frozen = true;
-    assert_eq!(first.map(|flush| rig.answer(flush)), [DONE; 50]);
-    assert!(later.iter().all(|&flush| rig.answer(flush).is_none()));
-    rig.groups[0].frozen = false;
-    assert_eq!(later.map(|flush| rig.answer(flush)), [DONE; 50]);
-    assert_eq!(checks(&rig), [2, 0]);
+        rig.groups[0].step();
+        rig.now = rig.now + JUST_TOO_OLD;
+        let later = [(); 50].map(|()| {
+            rig.collect();
+            rig.submit_as(CLIENT, Request::Flush)
+        });
+        rig.groups[0].frozen = true;
+        assert_eq!(first.map(|flush| rig.answer(flush)), [DONE; 50]);
+        assert!(later.iter().all(|&flush| rig.answer(flush).is_none()));
+        rig.groups[0].frozen = false;
+        assert_eq!(later.map(|flush| rig.answer(flush)), [DONE; 50]);
+        assert_eq!(checks(&rig), [2, 0]);
+    }
 }
 
 #[test]

@@ -14,3 +14,8 @@ ones had expired. It now records the backup in any case, and makes a full one if
 
 **Cost.** Keeping the last 14 reads 14 increments at each prune. A rule that keeps an older backup than one that goes reads a full backup too. It was not timed.
 Rot in the oldest full backup is still found only by `verify`.
+
+## Attacked by a separate model run
+
+Nothing broke. It damaged or removed each of 20 files of two chains before a prune, 120 times in all, and no sound backup went while a damaged one stayed.
+A restore that was killed three times, with a forced detach and a prune between, was exact. All 37 cut or damaged streams were refused.

@@ -32,3 +32,8 @@ A server went on probation during the runs with 395 and 253. An earlier pair, on
 So the gain in p50 is steady, and p99 is mostly these machines' noise. It costs the empty flushes their wait in line, which we did not measure.
 
 We had expected it to explain most of the gap to the bare program. It does not: with no empty flushes at all, the last row was 36 / 81.
+
+## Attacked by a separate model run
+
+It found no flush that succeeds without word or waits for ever. A new test fails the groups over, or cuts their power, while one is in line or has its turn.
+But the planted `flush-shares-an-earlier-check` was no longer caught, since an empty flush now asks for nothing while a check is out. Its test now also runs behind a commit.

@@ -25,3 +25,16 @@ packed image does is now refused without `--format raw`. Its contents still neve
 **Tried for real.** An image with three snapshots, a discard and a growth was carried from Ceph 16.2 by the guide's commands, and a like volume from a cluster of
 79b26d2. Every snapshot and the head compared equal. The four imports wrote 32 MiB, 12 KiB, 3 MiB and 1 MiB. `virsh blockcopy` moved an idle QEMU from Ceph.
 The guide first said that a pivot leaves the saved definition alone, but libvirt 9.0 changed it too.
+
+## Attacked by a separate model run
+
+It stopped a command after each of its messages in turn, with `strace`, and ran a rival meanwhile.
+
+| Found | Cause | Now |
+|---|---|---|
+| An import or a restore reported success for a mixture of two images, at 16 of 60 stops | A streamed import adopted any unfinished volume of its size, though another command could still name it | It always holds the volume by name, and adopts only what a try holds |
+| An overwrite deposed a guest, at 1 of 8 stops | Its force was dated after its check | It is dated before |
+| An overwrite took over a guest's own attachment, at 1 of 8 | Any wait for an attachment returned whichever was then on that gateway | The wait fails if that is another guest's |
+| An overwrite replaced a protected volume | No check | Refused |
+
+These held: holes over a clone's parent, and ten ways to open or change a half-overwritten volume. An encrypted import of an odd size read back the same.

@@ -33,3 +33,10 @@ The simulator makes none of these requests. schemathesis found that a job for a 
 A tenant can still learn that a plain name is taken. Names of the form `PROJECT--NAME` are now kept for their project. The whole remedy is to give a volume two names,
 one for its project and one for sockets, backups and administrators, and to translate in `decide/confinement.rs`. It was not built: the gateway's notes of guests,
 libvirt's hook and the list of deposed guests all go by the one name.
+
+## Attacked by a separate model run
+
+A pending delete or rollback followed its volume into another project, where its caller has no say. A move now cancels it.
+
+It raced 201 deletes, rollbacks and renames with a guest, killing half of the commands and restarting a manager every few seconds.
+The guest got in first 132 times, and lost nothing. Removals, flattening, cancels and reused names were only read.

@@ -62,3 +62,8 @@ fell below 90,000. The trial rested after ageing and the first runs did not, so 
 - **TLS in place** is beyond rustls 0.23 without a record layer of our own.
 - **A stream** is at three quarters of the model, and the model, with TLS, is at 1.4 times Ceph's rate without. Twice Ceph's would need several threads on both sides.
 - **Placement after a long flood is unchanged.** A drive gives up its kept segments only after its own size in small writes with no large one. At Harrowgate's rate that is 26 days.
+
+## Attacked by a separate model run
+
+4,840 reads over NBD, from one sector to 32 MiB, matched a model. They went through five generations of grown clones and their snapshots, with TLS to the servers.
+The change for vhost-user was only read.

@@ -40,7 +40,8 @@ Single runs of 3 s on a quiet 32-core virtual machine, with one switch turned at
 
 ## Wrong guesses, and what is left
 
-- We took a stall of 27 to 48 ms in one lane, as 40 scans start, for the kernel growing the table of descriptors. It still shows in three runs of six.
+- We took a stall of 27 to 48 ms in one lane, as 40 scans start, for the kernel growing the table of descriptors. It still shows in three runs of six, and with the guests on other cores.
+- Calm days vary: over NBD the worst database had 29 ms in one, beside 35 in its day, and 8 in the next, beside 29. Why it falls 700 ms behind when a rack is lost is not known.
 - A guaranteed *rate* for bulk work fed on itself where that rate was more than the machine had.
 - Servers still schedule nothing. With the floods on three other gateways, the typical p99 beside 40 scans was 2.1 ms against 1.9 on one, and beside 8 loads 4.1 against 2.7.
   So their advice gets most of what a scheduler there could. It would still be needed against a gateway that ignores them.

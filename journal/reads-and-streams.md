@@ -40,7 +40,18 @@ Runs of one setting differed by up to 40%, so only the second row's reads and th
 | No windows | 810 |
 | CUBIC for BBR | 807 |
 
-The script then failed, so smaller pieces for large reads, a larger socket buffer and loads of many volumes were not timed.
+The script then failed, so loads of many volumes were not timed. The other switches were tried on four cores of an overloaded machine, without polling, on fresh drives.
+These are medians of three runs, which differed by up to 30%.
+
+| The gateway's CPU for a 1 MiB read, µs | NBD | vhost-user |
+|---|--:|--:|
+| The answer is joined in one buffer | 1,010 | 901 |
+| **It is left in parts** (kept) | 1,048 | 716 |
+| And reads go in pieces of 256 KiB; of 64 KiB | 1,031 | 833; 748 |
+| And the socket's buffer has 2 MiB | 894 | |
+
+Two whole builds, before and after all that was kept, gave 753 and 716 µs over NBD, and 618 and 586 over vhost-user. So the gain may be as little as 5%.
+The larger socket buffer was not kept, because one call would then copy for ten times as long while other volumes' commits wait.
 
 ## What was kept
 

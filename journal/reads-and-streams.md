@@ -57,6 +57,7 @@ The larger socket buffer was not kept, because one call would then copy for ten 
 
 - **No pauses.** A lane had [napped between turns](polling.md#floods-are-gathered) while it served only floods. That went, with its three running means and its state in the workers.
   One volume's flood takes the gateway one core either way. Floods on many lanes cost it more CPU without the pauses: a fifth more, when that was [last measured](runtime-of-a-commit.md).
+  That may be part of why such a flood [takes more CPU than release 1's](../docs/performance.md#against-ceph). But `94fee0f5`, which had the pauses, took more still in another run: 127 µs for each write, at 91,000 a second.
 - **An answer is a list of the blocks as they arrived.** That is one copy less, and a hole needs no memory. A clone's blocks are still copied where they would pin a larger message.
 - **The index looks for the end of a read's entries beside their start,** and **an NBD buffer has room for the next header.** Neither was timed alone. All such searches had 7% of a reading server's samples, and that copy 1.2% of a streaming gateway's.
 
@@ -66,6 +67,8 @@ We blamed the pauses for NBD's slow writes. A pause grows as the rate falls, and
 fell below 90,000. The trial rested after ageing and the first runs did not, so compaction may have been the cause. We do not know.
 
 ## What is left
+
+**Both targets are still missed, and the [last run](../docs/performance.md#one-volume), on a busy host, showed no gain beyond its noise.**
 
 - **A turn is costly however little it carries,** by the fourth row. That is probably one send and one receive for each of six shards. The model has three links.
 - **One volume on several lanes was not built.** Overlapping requests are ordered, and flushes judged, by one lane's memory with no lock. Sharing that would put cross-thread

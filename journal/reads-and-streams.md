@@ -40,12 +40,24 @@ Runs of one setting differed by up to 40%, so only the second row's reads and th
 | No windows | 810 |
 | CUBIC for BBR | 807 |
 
-The script then failed, so smaller pieces for large reads, a larger socket buffer and loads of many volumes were not timed.
+The script then failed, so loads of many volumes were not timed. The other switches were tried on four cores of an overloaded machine, without polling, on fresh drives.
+These are medians of three runs, which differed by up to 30%.
+
+| The gateway's CPU for a 1 MiB read, µs | NBD | vhost-user |
+|---|--:|--:|
+| The answer is joined in one buffer | 1,010 | 901 |
+| **It is left in parts** (kept) | 1,048 | 716 |
+| And reads go in pieces of 256 KiB; of 64 KiB | 1,031 | 833; 748 |
+| And the socket's buffer has 2 MiB | 894 | |
+
+Two whole builds, before and after all that was kept, gave 753 and 716 µs over NBD, and 618 and 586 over vhost-user. So the gain may be as little as 5%.
+The larger socket buffer was not kept, because one call would then copy for ten times as long while other volumes' commits wait.
 
 ## What was kept
 
 - **No pauses.** A lane had [napped between turns](polling.md#floods-are-gathered) while it served only floods. That went, with its three running means and its state in the workers.
   One volume's flood takes the gateway one core either way. Floods on many lanes cost it more CPU without the pauses: a fifth more, when that was [last measured](runtime-of-a-commit.md).
+  That may be part of why such a flood [takes more CPU than release 1's](../docs/performance.md#against-ceph). But `94fee0f5`, which had the pauses, took more still in another run: 127 µs for each write, at 91,000 a second.
 - **An answer is a list of the blocks as they arrived.** That is one copy less, and a hole needs no memory. A clone's blocks are still copied where they would pin a larger message.
 - **The index looks for the end of a read's entries beside their start,** and **an NBD buffer has room for the next header.** Neither was timed alone. All such searches had 7% of a reading server's samples, and that copy 1.2% of a streaming gateway's.
 
@@ -56,9 +68,16 @@ fell below 90,000. The trial rested after ageing and the first runs did not, so 
 
 ## What is left
 
+**Both targets are still missed, and the [last run](../docs/performance.md#one-volume), on a busy host, showed no gain beyond its noise.**
+
 - **A turn is costly however little it carries,** by the fourth row. That is probably one send and one receive for each of six shards. The model has three links.
 - **One volume on several lanes was not built.** Overlapping requests are ordered, and flushes judged, by one lane's memory with no lock. Sharing that would put cross-thread
   waits into every commit, for volumes that already get 2,000 times the mean load.
 - **TLS in place** is beyond rustls 0.23 without a record layer of our own.
 - **A stream** is at three quarters of the model, and the model, with TLS, is at 1.4 times Ceph's rate without. Twice Ceph's would need several threads on both sides.
 - **Placement after a long flood is unchanged.** A drive gives up its kept segments only after its own size in small writes with no large one. At Harrowgate's rate that is 26 days.
+
+## Attacked by a separate model run
+
+4,840 reads over NBD, from one sector to 32 MiB, matched a model. They went through five generations of grown clones and their snapshots, with TLS to the servers.
+The change for vhost-user was only read.

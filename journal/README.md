@@ -92,6 +92,9 @@ Those commands are now in `holdfast-lab`.
 - [Trims over nothing](trims-over-nothing.md)
 - [One snapshot across several disks](joint-snapshots.md)
 - [Backups that leave the cluster](backups.md)
+- [OpenStack, and encrypted volumes](openstack.md)
+- [Jobs in the managers](jobs.md)
+- [Importing from anything](importing.md)
 
 ## Speed
 
@@ -108,6 +111,14 @@ Those commands are now in `holdfast-lab`.
 - [The messages of a commit, and of an empty flush](messages-of-a-commit.md)
 - [The runtime's part of a commit](runtime-of-a-commit.md)
 - [One scheduler in each lane](one-scheduler.md)
+- [Sharing when answers are slow](sharing-under-delay.md)
+- [Saying why a commit was slow](slow-commits.md)
+- [One volume's reads, and streams](reads-and-streams.md)
+- [Empty flushes take turns](empty-flushes-take-turns.md)
+- [Why a busy commit costs twice the floor's](cold-state.md)
+- [Listings, not messages, were what neighbours felt](background-in-batches.md)
+- [Commit waits before release 1: under load, beside other work, and through a failure](release-1-waits.md)
+- [Speed on the way to release 1](release-1-speed.md)
 - [Background work keeps up a rate](background-gates.md)
 
 ## Evidence
@@ -151,6 +162,8 @@ Those commands are now in `holdfast-lab`.
 - [Fuzzing, and clients that starve others](fuzzing.md)
 - [Modelling and simulating attachments](modelling-attachments.md)
 - [Three questions that need many machines](questions-for-the-whole-fleet.md)
+- [On 6, 24 and 95 machines, before release 1](release-1-scale.md)
+- [A fleet that is short of processor time](a-fleet-short-of-time.md)
 
 ## Bugs
 
@@ -166,6 +179,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A dirty bitmap changed its baseline](bug-bitmap-changes-its-baseline.md)
 - [Both counted copies were lost before their witness had its delta](bug-both-copies-are-lost-before-the-delta.md)
 - [Both sides of a live fork changed one volume](bug-both-sides-of-a-live-fork-change-one-volume.md)
+- [Two managers added at once make a second majority](bug-two-majorities-of-managers.md)
 - [A log that could not be written stopped the guests](bug-broken-log-stops-the-guests.md)
 - [A catch-up skipped a saved block](bug-catch-up-skips-a-saved-block.md)
 - [A wrong time of day stopped every guest](bug-clock-ahead-stops-the-cluster.md)
@@ -208,6 +222,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
 - [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
 - [Failovers that fed themselves](bug-failovers-feed-themselves.md)
+- [Questions about late answers kept a network full](bug-questions-keep-a-network-full.md)
 - [After an accepted loss, a clone whose flattening was once called off cannot be flattened](bug-flatten-hangs-after-a-loss.md)
 - [One lost block kept a flattening from ending, and nothing could call it off](bug-flatten-never-ends.md)
 - [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
@@ -386,5 +401,6 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Guesses about a drive that has not yet spoken](bug-opening-drives-hold-up-strangers.md)
 - [`status` advised trusting a survivor that a witness proved old](bug-status-offers-a-survivor-that-is-old.md)
 - [Imports and backups that looked right](bug-images-that-look-whole.md)
+- [A prune kept a damaged backup, and removed a sound one](bug-prune-keeps-a-damaged-backup.md)
 - [The last saved write rots on two copies, and the third is late](bug-last-write-rots-on-two.md)
 - [A failover waited 250 ms for a standby that had just been named](bug-overtaken-routes-stall-a-failover.md)

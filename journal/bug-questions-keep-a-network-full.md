@@ -3,7 +3,7 @@
 ## How it showed
 
 300 servers on 150 machines were offered 100,000 commits a second, a fifth of what the bare program carries there. Within seconds a round trip took half a second.
-A quarter of the servers proposed over 150,000 changes of their groups, and two minutes later they had not stopped. In a second run, 16,955 of 38,400 groups were not serving after 45 s.
+A quarter of the servers proposed over 200,000 changes of their groups, and two minutes later they had not stopped. In a second run, 16,955 of 38,400 groups were not serving after 45 s.
 
 ## The cause
 
@@ -11,7 +11,7 @@ A stream that was late by 17 to 100 ms asked both followers for the route, every
 about eight more messages in every 100 ms, and the later the answers, the more traffic. Proofs of liveness that arrived stale, and roll calls for slow peers, added to it.
 [An earlier fix](bug-failovers-feed-themselves.md) had slowed the complaints, and left the questions.
 
-The simulated fleet's network had no limit, so it could not show this. Its machines now can have one. With 15 servers that carry 20,000 to 40,000 messages a second,
+The simulated fleet's network had no limit, so it could not show this. Its machines now can have one. With 15 servers that carry up to 40,000 messages a second,
 each sent 27,745 a second for searches, and its guests made three writes.
 
 ## What was tried

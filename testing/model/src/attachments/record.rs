@@ -160,10 +160,9 @@ impl Handovers {
             return None;
         }
         if let Some(known) = record.entry(host).filter(|_| record.holder != Some(host)) {
-            let is_offer = record.role(host, known.id) == Some(Role::Offer);
             let passes = self.is_named || !self.obeys(Rule::FromIsNotHandedOn);
             let is_like = known.from == from || (from.is_none() && passes);
-            if is_like && (is_offer || from.is_none() || self.is_named) {
+            if is_like && (record.successor.is_none() || from.is_none() || self.is_named) {
                 return Some(*record);
             }
         }

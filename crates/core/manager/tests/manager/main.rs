@@ -25,6 +25,7 @@ mod loss;
 mod map;
 mod map_rebuild;
 mod names;
+mod offers;
 mod old_maps;
 mod openings;
 mod projects;

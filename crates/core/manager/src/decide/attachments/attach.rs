@@ -113,12 +113,12 @@ fn offer<'a>(
     if before.leaving.is_some() {
         return Err(refusal(volume, Refusal::Leaving));
     }
-    if let Some((role, known)) = before.at(new.gateway).filter(|it| it.0 != Role::Holder) {
+    if let Some((_, known)) = before.at(new.gateway).filter(|it| it.0 != Role::Holder) {
         // Any client of one that has `from` passes for the guest, so it is only for a caller that says so.
         let is_like = known.name == new.name
             && (known.from == new.from || (new.from.is_none() && new.name.is_some()));
-        // An unnamed successor stands for one client, and `from` says that the guest is not that one.
-        let is_reusable = role == Role::Offer || new.from.is_none() || new.name.is_some();
+        // `from` ends a successor on any gateway, unless that is the named one which is asked for.
+        let is_reusable = before.successor.is_none() || new.from.is_none() || new.name.is_some();
         if is_like && known.since > first_serial {
             return Ok(Step::Done(volume));
         } else if is_like && is_reusable {

@@ -103,11 +103,13 @@ impl Client {
     pub fn delete(&self, name: &str, how: Deletion, timeout: Duration) -> Result<VolumeId, Error> {
         let (looking, volume) = (self.as_of_now()?, self.show(name)?);
         let (id, Deletion { with_snapshots, purge, force }) = (volume.id, how);
-        if volume.gateway.is_some() && !force {
-            let job = NewJob::Delete { id, with_snapshots, purge };
-            return looking.run_job(volume, &job, timeout).map(|()| id);
-        } else if volume.gateway.is_some() {
+        if volume.gateway.is_some() {
+            // So that nobody is told to stop a guest for a delete that would be refused anyway.
             self.check_delete(name, with_snapshots)?;
+            if !force {
+                let job = NewJob::Delete { id, with_snapshots, purge };
+                return looking.run_job(volume, &job, timeout).map(|()| id);
+            }
             looking.detach(name, true, timeout)?;
         }
         self.ask_delete(name, id, how).map(|()| id)

@@ -43,3 +43,5 @@ A separate model run read the writers for any that still name a fixed release, a
 
 It found one fault. After a finish has timed out, the status shows the new release. So a repeated `upgrade finish` said "nothing to finish" and succeeded without calling a manager,
 although a loss of etcd could still undo it. The managers already hold such a call until the finish is saved, so the command now always makes it. The test shows only that the call is made.
+
+On a quiet machine at `69c9581d`, the longest wait in a whole upgrade, rollback, upgrade and finish was 80 ms, and 89 ms in the run with cuts. That is one run of each.

@@ -60,3 +60,6 @@ policy, so it opens only the drives that are named, with no udev rule to get wro
 
 Guides rot, so `scripts/check-package` boots five clean containers and runs the guides' own command blocks. It needs root and takes
 some minutes, so it is not in `scripts/test`. It does not show that the device policy is enforced outside a container.
+
+On a quiet machine at `69c9581d`, one run of `scripts/bench-tails --only faults` at 70,000 commits a second had these longest waits: 25 ms for a kill, 126 for a freeze, 14 and 34 for the returns, and 65 for a planned restart.
+Only the last misses its budget, of 30 ms. `volume slow` listed one failover of 152 ms, which we did not explain.

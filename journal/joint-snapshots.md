@@ -17,3 +17,7 @@ nothing that ties the records together afterwards.
 
 The simulator's first story missed the planted bug in 80 seeds, although many snapshots fell among the writes. It now delays the managers' news
 differently for each lane.
+
+Its check also lacked the one exception in promise S10. In one run the whole site lost power, with four acknowledged but unflushed writes still in the
+hypervisor. The snapshot was taken four seconds later, and rightly lacked them. A missing write is now passed over only if it was never saved, its guest
+died, and later guests read the volume and did not find it. A death alone would have been too much: half of the story's runs save no write.

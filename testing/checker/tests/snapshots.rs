@@ -163,3 +163,23 @@ fn a_bitmap_misses_no_change() {
     volume.0.snapshot_matched(id, &base, Extent { offset: 0, length: 2 * BLOCK });
     assert!(!volume.is_clean());
 }
+
+#[test]
+fn a_write_died_only_if_it_was_unsaved_and_the_next_guest_finds_it_gone() {
+    for case in 0..16 {
+        let [is_flushed, lives, is_unread, is_found] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut volume = Volume::new();
+        let data = volume.write(0);
+        if is_flushed {
+            volume.complete(Request::Flush);
+        }
+        if !lives {
+            volume.0.guest_died();
+        }
+        volume.1 = volume.0.connect();
+        if !is_unread {
+            volume.read(0, if is_found { data } else { ZEROS });
+        }
+        assert_eq!(volume.0.died_unsaved(0), case == 0, "case {case}");
+    }
+}

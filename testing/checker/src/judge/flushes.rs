@@ -3,7 +3,29 @@
 //! Invariant: a write is saved by a successful flush that its guest sent, on any connection, after
 //! the write had succeeded; or by its own success, if it had FUA or the volume is write-through.
 
-use crate::{History, OpId, Request};
+use crate::pattern::Seen;
+use crate::{History, OpId, Request, SECTOR};
+
+impl History {
+    /// Whether the last write to the sector at `offset` is known to have died with its guest: it was
+    /// acknowledged but never saved, and later guests have read that sector and never found it.
+    pub fn died_unsaved(&self, offset: u64) -> bool {
+        let sector = offset / SECTOR;
+        let here = || self.ops().filter(|(_, op)| op.covers(sector));
+        let Some((id, write)) = here().filter(|(_, op)| op.request.modifies()).last() else {
+            return false;
+        };
+        let mut found = here()
+            .filter(|(_, op)| !op.runs().is_empty() && self.guest(op) > self.guest(write))
+            .map(|(_, read)| read.seen(sector))
+            .peekable();
+        matches!(write.request, Request::Write { .. })
+            && write.success().is_some()
+            && Flushes::new(self).saver(id).is_none()
+            && found.peek().is_some()
+            && found.all(|seen| seen != Seen::Write(id))
+    }
+}
 
 pub(super) struct Flushes<'a> {
     history: &'a History,

@@ -1,7 +1,8 @@
 //! One snapshot across the disks of a guest that writes to them in turn, often while faults strike.
 //!
 //! Invariant: each write is sent only when the one before has been answered, so those snapshots that
-//! become ready must together hold the first so many, and no others.
+//! become ready must together hold the first so many, and no others. Only a write that died unsaved
+//! with its guest, so that the volume itself is without it, may be missing among them.
 
 use holdfast_block::BLOCK_BYTES;
 use holdfast_checker::{Extent, Request as GuestRequest};
@@ -104,7 +105,9 @@ impl World<'_> {
         let is_held = |&(disk, extent): &(usize, Extent)| {
             let snapshot =
                 self.archive.snapshots.iter().find(|it| it.disk == disk && !it.is_deleted)?;
-            self.disks[disk].history.image(snapshot.record).has_data_at(extent.offset)
+            let history = &self.disks[disk].history;
+            let is_held = history.image(snapshot.record).has_data_at(extent.offset)?;
+            (is_held || !history.died_unsaved(extent.offset)).then_some(is_held)
         };
         let held = Vec::from_iter(writes.iter().filter_map(is_held));
         if !held.iter().rev().is_sorted() {

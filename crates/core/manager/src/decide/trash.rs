@@ -92,9 +92,18 @@ pub fn put(
     }
     let name = std::mem::replace(&mut next.spec.name, format!("_trash.{}", volume.spec.id));
     next.trashed = Some(Trashed { name, deleted_at: view.fleet.unix_time, keep_seconds });
+    end_doubts_if_purged(&mut next);
     next.attachments.deposed.clear();
     next.strike_lapsed_errand();
     Ok(at_once(map, next).and(keep_deposed(map, volume)?))
+}
+
+/// Only an operator purges a volume that is in doubt, and but for its clones that would erase it at once.
+/// Its doubts would keep the sweeper from doing so when they have gone.
+fn end_doubts_if_purged(volume: &mut VolumeRecord) {
+    if volume.trashed.as_ref().is_some_and(Trashed::is_purged) {
+        volume.doubts.clear();
+    }
 }
 
 pub fn check_may_go(volume: &VolumeRecord, with_snapshots: bool) -> Result<(), Error> {
@@ -191,6 +200,7 @@ pub fn purge(map: &Mirror, id: TrashId) -> Option<Edit> {
         trashed: Some(Trashed { keep_seconds: 0, ..trashed.clone() }),
         ..volume.clone()
     };
+    end_doubts_if_purged(&mut next);
     layers::start_layer(map, &mut next, Layers::default());
     Some(layers::save(
         map,

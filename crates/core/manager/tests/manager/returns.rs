@@ -2,7 +2,7 @@
 
 use holdfast_block::GroupId;
 use holdfast_manager::api::{
-    MapRebuildState as State, RebuildMap, Request, SnapshotName, VolumeInfo,
+    MapRebuildState as State, RebuildMap, Request, SnapshotName, TrashRequest, VolumeInfo,
 };
 use holdfast_map::GroupRecord;
 use holdfast_wire::catalog::{Entry, Subject};
@@ -209,4 +209,23 @@ fn the_trash_keeps_a_volume_that_may_have_been_undeleted_on_the_missing_drives()
     run(&mut world, [crate::trash::trash("db")]);
     world.run(10);
     assert_eq!(crate::trash::names_in_trash(&mut world), ["db"]);
+}
+
+#[test]
+fn a_volume_in_doubt_that_an_operator_has_purged_goes_with_its_last_clone() {
+    let delete = |name: &str| Request::Delete { name: name.into(), id: None, with_snapshots: true };
+    for is_trashed_first in [false, true] {
+        let found = [snapshot("first"), clone("db@first", "new")];
+        let (mut world, _) = rebuilt_without(found, [resize()]);
+        set_up(&mut world, |server| server > 0);
+        world.run(10);
+        assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+        world.run(10);
+        run(&mut world, is_trashed_first.then(|| crate::trash::trash("db")));
+        let entry = crate::trash::entries(&mut world).pop();
+        let purge = entry.map(|it| Request::Trash(TrashRequest::Purge { id: it.id }));
+        run(&mut world, [purge.unwrap_or(delete("db")), delete("new")]);
+        world.run(10);
+        assert_eq!(world.status(0).trashed_volumes, 0);
+    }
 }

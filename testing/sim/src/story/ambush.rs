@@ -381,7 +381,14 @@ impl<'a> World<'a> {
         self.cut_for(slot, millis(1));
         self.nemesis.operator_knows_of_old_image = true;
         self.run_for(self.silence() * 10 + millis(4000))?;
-        let status = self.status()?;
+        // A stalled group that gains a member votes again, and shows no stall meanwhile. `accept-loss --all`
+        // waits for each verdict too. By what `status` says, that takes well under a second.
+        let deadline = self.now + millis(1000);
+        let mut status = self.status()?;
+        while status.groups.not_serving > status.stalled_groups.len() && self.now < deadline {
+            self.run_for(millis(50))?;
+            status = self.status()?;
+        }
         self.accept_losses(&status)
     }
 

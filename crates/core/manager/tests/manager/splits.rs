@@ -584,6 +584,10 @@ fn drop_two_without_serving(their_managers: usize, do_managers_restart: bool) {
             *node = ManagerNode::new(world.now);
         }
         world.run(10);
+        assert_that_none_has_parted(&world, &before, &theirs);
+        // The other side's managers come over too, so that this side has a majority which knows nothing.
+        restart_managers(&mut world);
+        world.run(20);
     }
     assert_that_none_has_parted(&world, &before, &theirs);
 }

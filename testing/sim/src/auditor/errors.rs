@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{Block, BlockSet, Content, DriveId, Epoch, GroupId, ObjectKey, Version};
 use holdfast_drive::sim::Counters;
-use holdfast_map::GroupRecord;
+use holdfast_map::{Endpoint, GroupRecord};
 use holdfast_wire::Message;
 use holdfast_wire::peer::{Body, Pulled, Query};
 use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary, Write};
@@ -19,8 +19,9 @@ use crate::world::World;
 
 #[derive(Default)]
 pub struct Errors {
-    /// By the id of its answer. A request may be repeated, so none is forgotten.
-    asked: FxHashMap<(StreamId, u64), Question>,
+    /// By its lane and the id of its answer, since two lanes that read one snapshot may number their
+    /// streams and reads alike. A request may be repeated, so none is forgotten.
+    asked: FxHashMap<(Endpoint, StreamId, u64), Question>,
     /// How many of those there have been.
     questions: u64,
     /// The objects that drives have asked for because they lack some block, by the id of that pull.
@@ -49,7 +50,7 @@ struct Loss {
 }
 
 impl Errors {
-    pub fn overhear(&mut self, message: &Message) {
+    pub fn overhear(&mut self, from: Endpoint, to: Endpoint, message: &Message) {
         match message {
             Message::ToPrimary(ToPrimary { stream, request, .. }) => {
                 let (id, top, below, blocks) = match request {
@@ -65,8 +66,10 @@ impl Errors {
                 let mut layers: Vec<_> = below.chain([top]).collect();
                 layers.sort_by(|a, b| b.cmp(a));
                 self.questions += 1;
-                self.asked
-                    .insert((*stream, id), Question { number: self.questions, layers, blocks });
+                self.asked.insert(
+                    (from, *stream, id),
+                    Question { number: self.questions, layers, blocks },
+                );
             }
             Message::Peer(envelope) => match &envelope.body {
                 Body::Pull { id, query: Query::Blocks { object, held, .. }, .. }
@@ -83,7 +86,7 @@ impl Errors {
                 _ => {}
             },
             Message::ToLane(ToLane { stream, reply: Reply::Blocks { epoch, id, blocks, .. } }) => {
-                let Some(question) = self.asked.get(&(*stream, *id)) else { return };
+                let Some(question) = self.asked.get(&(to, *stream, *id)) else { return };
                 let (group, epoch) = (stream.group, *epoch);
                 let lost = (question.blocks.iter().zip(blocks))
                     .filter(|(_, block)| block.content == Content::Lost)

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use holdfast_block::{
     Block, ChecksumKey, DriveId, Epoch, Extent, GroupId, Payload, Version, VolumeId,
 };
-use holdfast_map::GroupRecord;
+use holdfast_map::{Endpoint, GroupRecord};
 use holdfast_wire::Message;
 use holdfast_wire::peer::{Body, Envelope, Holder, Operation, Order};
 use holdfast_wire::stream::{ParentRelation, Reply, Request, StreamId, ToLane, ToPrimary, Write};
@@ -145,8 +145,8 @@ impl Auditor {
         self.records.values().any(|record| record.moving.is_some())
     }
 
-    pub fn overhear(&mut self, key: &ChecksumKey, message: &Message) {
-        self.errors.overhear(message);
+    pub fn overhear(&mut self, key: &ChecksumKey, from: Endpoint, to: Endpoint, message: &Message) {
+        self.errors.overhear(from, to, message);
         self.breaches.extend(self.fencing.overhear(message));
         match message {
             Message::ToPrimary(ToPrimary { stream, request: Request::Write(write), .. }) => {

@@ -190,7 +190,10 @@ impl Client {
         observe: impl FnMut(&Status),
     ) -> Result<Status, Error> {
         let complaint = "stop no other manager or etcd member: not every one is ready";
-        self.wait_until(timeout, observe, |status| status.control_plane_whole, complaint)
+        // Managers take a moment to read a new cluster file, and until then know nothing of an added one.
+        let is_whole =
+            |it: &Status| it.control_plane_whole && it.managers.len() >= self.managers.len();
+        self.wait_until(timeout, observe, is_whole, complaint)
     }
 
     /// Waits until each group either serves or is known to need an operator, or for `timeout`. Just

@@ -37,6 +37,7 @@ mod sealed;
 mod silences;
 mod stream;
 mod timers;
+mod trace;
 mod volume;
 
 pub use config::{Config, Fairness, Limits, Timing};

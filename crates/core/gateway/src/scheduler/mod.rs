@@ -277,6 +277,7 @@ impl Scheduler {
         for id in needed() {
             let gate = self.gate(id);
             if gate.window.opens_at() > now || !(call.is_some() || gate.line.is_empty()) {
+                crate::trace::put(format_args!("R {} {} {}{} {} {}", now.0 / 1000, volume.0, match id.0 { Place::Link(_, Tier::Prompt) => "p", Place::Link(_, Tier::Awaited) => "a", Place::Link(..) => "k", Place::Busy => "Y", Place::Bulk => "K" }, direction as u8, gate.window.size(), cost));
                 gate.line.join(volume, sender, since);
                 self.contended.insert(id);
                 return None;

@@ -112,6 +112,7 @@ impl Volume {
         let blocks = (bytes.end - bytes.start).div_ceil(BLOCK_BYTES as u64) as u32;
         let weight = (kind, flow::cost(blocks, moves_data));
         let class = self.outstanding.requests.classify(cx.now, request, weight, conditions);
+        crate::trace::put(format_args!("J {} {} {} {} {} {}", cx.now.0 / 1000, id.0, kind as u8, match class { Class::Prompt{..} => "P", Class::Light => "L", Class::Busy => "Y", _ => "K" }, blocks, cx.config.id.index));
         self.urgency.note(cx.now, class);
         if !class.is_heavy() {
             let is_log = kind == Kind::Appends && self.appends.is_steady();

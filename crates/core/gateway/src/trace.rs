@@ -1,0 +1,15 @@
+//! A trial: every request's class and waits, to a file for each thread.
+use std::cell::RefCell;
+use std::io::{BufWriter, Write};
+thread_local! {
+    static OUT: RefCell<Option<BufWriter<std::fs::File>>> = RefCell::new(std::env::var("HF_TRACE").ok().map(|dir| {
+        BufWriter::with_capacity(16 << 10, std::fs::File::create(format!("{dir}/{}-{:?}", std::process::id(), std::thread::current().id())).unwrap())
+    }));
+}
+pub fn put(args: std::fmt::Arguments) {
+    OUT.with_borrow_mut(|it| it.as_mut().map(|it| writeln!(it, "{args}")));
+}
+pub fn on(bit: u32) -> bool {
+    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("HF_TRY").map_or(0, |it| it.parse().unwrap()));
+    *BITS & bit != 0
+}

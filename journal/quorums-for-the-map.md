@@ -63,5 +63,5 @@ All are at d023cb1.
 | Seeds | What they were |
 |---|---|
 | 3114009599, 3117004381 | The auditor's mistake. Each side of a live fork had given one config its own record. The auditor kept the first, and accused a drive that the side which served did not count. It now accepts a claim that is true of either. |
-| 3095004663 | A forced detach was ordered while the volume's only group was stalled, so it could not be saved, and a rebuild undid it. [The guide](../docs/guides/backup.md) says that this can happen. No other gateway can have had the volume meanwhile. The story's operator now orders it again. |
+| 3095004663 | A forced detach was ordered while the volume's only group was stalled, so it could not be saved, and a rebuild undid it. [The guide](../docs/guides/losing-etcd.md) says that this can happen. No other gateway can have had the volume meanwhile. The story's operator now orders it again. |
 | 3091012512 | Faults during the cluster's first second left all three groups waiting for an operator, before any gateway had been saved in their catalogs. The story's operator was still waiting for a gateway, and never looked at `status`. It now does. |

@@ -42,7 +42,7 @@ pub struct Rebuild {
     /// saved writes, and recent changes to volumes.
     // Gets a map back when too few drives answer; there is no gain to measure. Off because the
     // missing drives may have gone on without the others, which leaves two histories. Give it only
-    // when they are dead. See journal/two-histories.md and docs/guides/backup.md.
+    // when they are dead. See journal/two-histories.md and docs/guides/losing-etcd.md.
     #[arg(long)]
     accept_missing: bool,
     /// Print what was found as JSON.
@@ -142,7 +142,7 @@ fn remedy(Findings { needed_drives: needed, .. }: &Findings) -> String {
     } else if needed.is_empty() {
         text = String::from(". Start every storage server, and run it again.");
     }
-    text + "\nIf the drives are gone for good, see --accept-missing and docs/guides/backup.md"
+    text + "\nIf the drives are gone for good, see --accept-missing and docs/guides/losing-etcd.md"
 }
 
 fn describe(found: &Findings) -> String {

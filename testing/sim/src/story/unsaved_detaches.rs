@@ -1,5 +1,5 @@
 //! A forced detach returns even if no group could save it, and a rebuild of the map may then undo it.
-//! The operator orders it again, as docs/guides/backup.md says.
+//! The operator orders it again, as docs/guides/losing-etcd.md says.
 //!
 //! Invariant: only a detach that waited its whole time is repeated, and only if the map was lost since.
 

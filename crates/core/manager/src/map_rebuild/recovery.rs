@@ -131,7 +131,7 @@ impl Recovered {
             "some groups have served under two different maps, and each history may have saved \
              writes that the other lacks.\n  {lines}\nDecide which history to keep, take out the \
              drives of the other, and run the rebuild again. Read \"When a group has two \
-             histories\" in docs/guides/backup.md first"
+             histories\" in docs/guides/losing-etcd.md first"
         ));
     }
 

@@ -30,3 +30,21 @@ guess now. It is the right next step if that refusal is ever met in earnest.
 - A fleet's map takes hundreds of transactions. A manager that acted on half of it could take a missing volume's id for deleted.
   The first transaction makes one record unreadable, and the last mends it.
 - An etcd whose keys were deleted has a *higher* revision than any backup. So a map with no groups counts as revision 0.
+
+## What keeping it on the drives costs
+
+| | |
+|---|---|
+| A change to a volume | One more etcd transaction, one write to each of three groups, and one journal record on each drive before and after. Above 1,024 drives two thirds of them are asked. Changes that are made together share that record. |
+| A delete | Also one change to the list of deletes, of up to 10 KB |
+| A snapshot | Three such changes: when it is taken, when the gateway has left the old layer, and when the groups have sealed it |
+| A volume's entry | About 200 bytes, and about 60 more for each snapshot. It is written whole. |
+| A primary's memory | Its group's catalog, once it has been asked to save something |
+
+With stand-ins for the drives and for etcd, one manager rebuilt the map of 300 servers, 38,400 groups and 40,000 volumes without
+snapshots in 10 s, on a machine that was busy with other work. `holdfast-lab fleet` ends with a rebuild on real processes, which
+[took as long](../docs/scale.md) at that size.
+
+```
+cargo test --release -p holdfast-manager --test manager -- --ignored --nocapture the_map_of_a_whole_fleet
+```

@@ -9,7 +9,7 @@
   A log that wrapped round was not known at all, and stood behind its own checkpoint.
 - **Any delay passed for a queue.** It was measured from the quickest answer. Jitter and busy event loops delay nearly every answer, so links' windows fell to half a request, which shortened nothing.
 
-We found the first by logging each request's class and each refusal, with the day on four crowded cores. [The design](../docs/design/sharing.md) has the present rules and figures.
+We found the first by logging each request's class and each refusal, with the day on four crowded cores. [The design](../docs/design/sharing.md) has the present rules.
 
 ## What each change gained
 
@@ -28,6 +28,25 @@ Single runs of 3 s on a quiet 32-core virtual machine, with one switch turned at
 | Staging a large write 64 KiB in each turn (`7a980403`) | 8 loads 2.0 ms; bursts 0.8 | 2.1 and 2.7; 0.9 and 1.0 | No |
 | Calling all workers after 10 ms of a flood (`8a895b5b`) | 40 scans, whole p99 2.3 ms | 2.1 and 2.6 | No |
 | Regions grow and shrink in steps; the table of descriptors is grown at the start | Calm, longest wait 8 to 21 ms | 1 to 14 ms. Not timed apart. | Yes |
+
+## Figures
+
+Commit p99 in ms, from `scripts/bench-host --seconds 3 --spin` at `d96d24b6` on a quiet 32-core virtual machine. Each is a **single run**, and includes the neighbours' start. The days give the worst database's.
+
+| Beside | NBD | vhost-user | Slow drives | Floods on other gateways | The floods' MiB/s in the first |
+|---|--:|--:|--:|--:|--:|
+| Nothing | 0.8 | 0.6 | 2.0 | 0.7 | |
+| 16 scans | 1.7 | | | | 2,045 |
+| 40 scans | 2.6 | 3.5 | 3.5 | 4.0 | 1,819; alone 2,759 |
+| Bursts of reads | 1.4 | 1.0 | 2.4 | | |
+| Bursts of writes | 1.8 | 1.3 | 3.1 | 1.6 | |
+| 8 loads | 5.5 | | 8.7 | 5.6 | 571; alone 1,050 |
+| A calm day | 8.0 | 6.3 | | | |
+| A day | 29 | 12.4 | | | 489 |
+| A day with a rack lost | 782 | | | | 368 |
+
+The days over NBD are from `0fd52ab1`. So is one run of `scripts/bench-overload --seconds 10` at 1.3 times what the network carries. Goodput and the steady volumes' rate were 100%.
+Their p99 was 155 ms, and 79 after the first second.
 
 ## Telling an overload from a slow path
 

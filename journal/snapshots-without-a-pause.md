@@ -19,7 +19,25 @@ The seal in each group is still needed. A gateway that was detached by force doe
 would go on writing into the snapshot. Reads had to be refused too: after a rollback drops its layer,
 such a gateway would have been shown older data.
 
-**Measured** with `scripts/bench-snapshots`: see [docs/operating/snapshots.md](../docs/operating/snapshots.md#what-they-cost).
+**Measured** with `scripts/bench-snapshots`, [below](#what-they-cost).
 It loads a volume with snapshots and one without at the same time, because on a shared machine the
 noise between two runs was far larger than the effect. The snapshots are taken after the fill and
 under load. Filling afterwards would put every block in the top layer, and flatter the reads.
+
+## What they cost
+
+`scripts/bench-snapshots --drive-dir /dev/shm` loads two 1 TiB volumes side by side, each with 2,000 commits and 2,000 reads a second, and snapshots one of them.
+This is one run at 1f2da3d, with nine drives in memory on a quiet 8-core virtual machine. Ratios under 1 are noise.
+
+| | Without | With | |
+|---|--:|--:|--:|
+| Longest wait of any request, during 100 snapshots in 20 s | 17.9 ms | 5.5 ms | |
+| Commit p99, meanwhile | 1,287 µs | 959 µs | 0.75× |
+| Commit p50, after 100 snapshots | 279 µs | 287 µs | 1.03× |
+| Commit p99 | 827 µs | 635 µs | 0.77× |
+| Read p50 | 135 µs | 141 µs | 1.04× |
+| Read p99 | 429 µs | 355 µs | 0.83× |
+
+`snapshot create` took 27 ms at the median. The first 4 KiB write after it took 4,096 bytes on each
+copy. 200 clones of one image lay 118 to 120 in each of 27 groups. When each wrote its first mebibyte,
+the fullest drive took 1.16 times the mean. With everything deleted, the space in use was back at 0.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two bugs were planted by hand. The `Fsync` that a busy drive puts in its ring became a `Nop`, and the
+Two bugs were planted by editing the source. The `Fsync` that a busy drive puts in its ring became a `Nop`, and the
 barrier of the thread pool returned success without doing anything. All 501 tests outside the
 simulator and the model still passed. One test did look beneath a volatile cache, but under light
 load, where every barrier goes to the flusher thread. The simulator replaces this code altogether.

@@ -7,7 +7,7 @@ delta. The old copy and the two witnesses restored the group, but the block bene
 a later write. The successor could not tell whether that hid a saved one, so it made a marker.
 
 **The fix.** Every witness keeps what lies beneath once it has its delta, and a successor asks an earlier witness for its blocks as they were at the next delta's base. That is only a read.
-A witness that is named again takes its cut-off writes back first, because its next delta may begin after them. [protocol.md](../crates/core/replica/README.md#taking-a-write-back) has the rules.
+A witness that is named again takes its cut-off writes back first, because its next delta may begin after them. [The replica's README](../crates/core/replica/README.md#taking-a-write-back) has the rules.
 
 The danger is a wrong answer. A witness lacks the writes from before its base, and the pull that later fetches them passes over any block that a new write has touched. Beneath that write
 the block stays stale. So a drive makes all such writes final before it claims to hold more of the past, and while the group serves it first waits until they are settled anyway.

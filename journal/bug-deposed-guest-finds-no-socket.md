@@ -18,4 +18,4 @@ volume, because QEMU expects a disk to be no worse than it was when it reconnect
 **The cost.** Two sockets for each such volume, and each lane looks through its notes twice a second.
 
 **Review.** A reviewing model read the fix, and found no fault in it. It is a second guard against `ended-clients-hung-up-on`, so that planted bug now switches off both.
-We also ran a QEMU by hand whose firmware kept booting from a vhost-user disk. It got errors, and the sockets went when it ended.
+Outside the suite, we also ran a QEMU whose firmware kept booting from a vhost-user disk. It got errors, and the sockets went when it ended.

@@ -1,6 +1,6 @@
 # A destination that started during a handover was not held
 
-Promises O2, O4 and O5. A developer found it by reading, while tracing [seed 430003824](long-runs.md#seeds-from-410000000), and two tests then showed it.
+Promises O2, O4 and O5. A model run found it by reading, while tracing [seed 430003824](long-runs.md#seeds-from-410000000), and two tests then showed it.
 
 **How it showed.** A guest migrates from A to B and writes, so B asks for the volume. Before B has taken it, the guest's next destination is started on A. That QEMU was greeted at once,
 although B had [not heard of it](bug-unheard-writer-overtakes-nobody.md). So the guest could arrive while B's writers were known neither to the managers nor to the groups. That allows three wrong answers.

@@ -8,7 +8,7 @@ the other hypervisor through any shard.
 stream fenced the last one out. A permit to read a clone's parent named no shape, so its holder chose one.
 
 **The fix.** Every change to a volume's record passes through `layers::with_tasks`. That now works out which permits have ended, and
-sends it to the volume's groups with the task that seals layers. [security.md](../crates/base/wire/README.md#when-a-permit-ends) has the table.
+sends it to the volume's groups with the task that seals layers. [The wire's README](../crates/base/wire/README.md#when-a-permit-ends) has the table.
 
 - An attachment ends by raising the fence to `Claim::end_of` its generation, which no gateway may claim. Its open stream is closed.
 - Ending an export raises the shape, as deleting a snapshot does. Both now reach the groups even if nothing is to be merged.

@@ -3,7 +3,7 @@
 The lease that is described here has been replaced by [an owner in the superblock](whose-drive-it-is.md).
 
 Reproductions: `known_bug_two_servers_under_one_name_and_address_both_keep_a_device` and `known_bug_a_server_that_finds_the_mark_ruined_opens_a_device_in_use`.
-They were left over from [the earlier fixes for a shared device](bug-two-servers-share-a-device.md). The author of this fix found the third case below, by reading.
+They were left over from [the earlier fixes for a shared device](bug-two-servers-share-a-device.md). The model run that made this fix found the third case below, by reading.
 
 **How it showed.** Two servers that could reach one device both wrote to it, in three cases.
 

@@ -1,6 +1,6 @@
 # A drive that returned after an operator's decision was overwritten in silence
 
-It had no script. A reviewing model found it by hand.
+It had no script. A reviewing model found it.
 
 **How it showed.** An operator trusted a survivor that was an old image after all. The other two drives then came back, with the saved writes
 and the proof that they were missing. Both were overwritten, and status said that all was well. The same followed `accept-loss`.

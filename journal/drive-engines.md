@@ -47,7 +47,7 @@ more than it saves. It is worth trying for a lone commit on an idle drive that r
 
 A lone commit's barrier has since moved [to a thread on the caller's core](barriers-on-the-callers-core.md).
 
-## Checked by hand
+## Checked once, outside the suite
 
 With nbdkit's log filter under nbdfuse, three FUA writes and four barriers arrived as seven flushes
 through the FUSE file, and again through a loop device on it. The same program ran on XFS, on ramfs

@@ -48,7 +48,7 @@ Two bugs were planted, and the answer is: less than the table suggests.
 | `vhost-end-unchecked`: a request may run past the disk's end | Not in 109,100 executions from nothing. In 423, from one valid read of the last sector, which is now a seed. |
 | `write-extent-unchecked`: a primary takes a trim with an impossible extent | Not in 18,345 executions from the corpus, nor in 5,622 from a seed that writes. |
 
-An input written by hand fails each target, and the suite replays both. A seed that writes, trims and reads also added 54 edges to
+An input written for the purpose fails each target, and the suite replays both. A seed that writes, trims and reads also added 54 edges to
 the 20,726 that `gateway` had found alone. At 50 executions a second that target is far from exhausted: give it hours, and seeds.
 
 Not fuzzed: messages between servers and from managers, which are trusted; TLS; the HTTP API's bodies; and `unsafe` code under a

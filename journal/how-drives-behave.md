@@ -45,7 +45,7 @@ about once in a million and once in 50,000 cuts. Those are the cases that expose
 so each cut first draws a pattern: all kept, all lost, one victim, one survivor, or a biased coin.
 
 *It is tested against itself.* For short scripts, the outcomes of 500 seeded cuts must equal the
-exhaustive enumeration, and both must equal a list written by hand.
+exhaustive enumeration, and both must equal a list written out in the test.
 
 ## What it leaves out
 

@@ -104,7 +104,7 @@ if they notice first.
 
 ## After the last two fixes
 
-The author of those fixes ran the same campaign at `c09b1fc`, on a quiet machine. `--seed 51 --duration 2m --rate 1500` made 277,635
+The model run that made those fixes ran the same campaign at `c09b1fc`, on a quiet machine. `--seed 51 --duration 2m --rate 1500` made 277,635
 writes, and `--seed 52` with `--drive-kind cached` 223,805. No promise was broken and no request failed. Runs on separate machines are in
 [long-runs.md](long-runs.md).
 
@@ -235,7 +235,7 @@ The check was repeated on d023cb1, for 110 rounds and 1,172,391 requests. It saw
 
 ### After the quorums
 
-[Quorums for the map](quorums-for-the-map.md) replaced the rule that was evidence and not proof. Their author, who is not independent, then ran
+[Quorums for the map](quorums-for-the-map.md) replaced the rule that was evidence and not proof. The model run that wrote them, which is not independent, then ran
 `check.py --seed 202 --rebuild-grace 2s --flush-time 20ms other-half` for 11 rounds with three racks and 11 with four, and 28 rounds of the
 other stories about the map, lone survivors and staggered cuts. None broke a promise. An earlier run had found
 [a stall](quorums-for-the-map.md#what-went-wrong), which was mended first.

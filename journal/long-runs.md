@@ -197,7 +197,7 @@ that power cut. The guest then waited for 93 ms, and the seed passed. But the re
 With both changes, none of 3,000 seeds of `migrations` from 450000000 failed, and `migrations_under_faults` still catches its five planted bugs.
 
 **Seed 64 of `migrations_under_faults`**, in the suite, failed on `20fa78c7`. The simulator forgot across a second power cut that a guest had booted uninvited (`boots_uninvited`). `f265bbb2` mended that, so the excuse `uninvited`
-also covered the replaced guest's successors, and the flag was never cleared. A second developer checked it. A successor is as uninvited as the guest before it, but the excuse was wider than it had to be in two ways:
+also covered the replaced guest's successors, and the flag was never cleared. A second model run checked it. A successor is as uninvited as the guest before it, but the excuse was wider than it had to be in two ways:
 
 - The flag is now cleared once a read or write of that guest has succeeded, so neither it nor a successor is excused afterwards.
 - The excuse asked only for a later generation than the guest had started with, which is also true of a host that has the volume. Now the host must be a visitor without an invitation when the error comes.

@@ -1,6 +1,6 @@
 # A hostile review of the gateway's fixes
 
-Its author had written none of them. It asked whether a guest's disk can change other than by its writes, and whether any answer can be false.
+A model run that had written none of this code asked whether a guest's disk can change other than by its writes, and whether any answer can be false.
 
 **What was read.** All of the gateway's core but its links, routes and fair shares. In its process: the ledger, the shared memory, the look at guests' processes and ports, admission, TCP clients and the vhost-user device with its rings.
 In the manager: visits, attachments, tenures, snapshots, clones and grants.

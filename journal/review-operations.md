@@ -1,6 +1,6 @@
 # A hostile review of placement, drains, maintenance, status and limps
 
-Its author had written none of them. It asked whether advice can destroy data, whether anything is called safe that is not, and whether anything can loop or wait unnamed.
+A model run that had written none of this code asked whether advice can destroy data, whether anything is called safe that is not, and whether anything can loop or wait unnamed.
 
 **What was read.** In the manager: the balancer, founding, placement, rebuilds, standbys, notices, erasure, the operator's decisions, all of `diagnosis`, and the limp statistics. The primary's roster, and the commands that drain and remove.
 

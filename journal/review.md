@@ -277,7 +277,7 @@ Three gaps remain. The simulator's stores have the shipped sizes of node and cac
 after a restart, and only the store's own tests evict nodes. The disasters on real processes do not report whether a cut met the index.
 And the coverage-guided fuzzer still forges only the root, because its image has no other node.
 
-### Bugs planted by hand
+### Bugs planted for this review
 
 Eleven mistakes were then made on purpose in the new code, one at a time. Four were caught, and seven were not. For the eight
 that their own crate's tests missed, `71cb77e` adds a short test, which was seen to fail with the mistake and to pass without it.
@@ -468,7 +468,7 @@ A reviewing model who wrote none of them read these, and found each as strict as
 | The fuzzer of catalogs | After damage, a rebuild whose map the manager refuses may now say so, where it used to report success. |
 ## The tests of full names, and of a flush's fresh word
 
-The two authors read each other's changes, and ran none of them.
+The two model runs read each other's changes, and ran none of them.
 
 | Change | Verdict |
 |---|---|

@@ -33,7 +33,7 @@ middle of an answer would still lose a head, so the head is first noted in the i
 and one that far ahead turns kicks off, which we want after an answer anyway. This replaced both earlier mechanisms, and is less code.
 
 A test gives 70,000 answers in random order, kills about one in twenty at a random one of its four stores, and gives the successor nothing but
-the memory. Once, by hand, we also ran a real guest with four verifying writers on two queues through 20 restarts of its gateway and 18
+the memory. Once, outside the suite, we also ran a real guest with four verifying writers on two queues through 20 restarts of its gateway and 18
 migrations between two QEMUs on one host: six plain, six with the gateway killed first, and six with it killed up to 0.3 s in. No writer saw an
 error or a wrong byte.
 

@@ -290,7 +290,7 @@ class ColdGroup:
 
     def generation(self, server):
         (drive,) = self.w.cluster.drives(server)
-        with open(drive, "rb") as file:  # docs/design/on-disk-format.md has the superblock's fields.
+        with open(drive, "rb") as file:  # crates/core/store/README.md has the superblock's fields.
             return max(int.from_bytes(os.pread(file.fileno(), 8, slot * BLOCK + 140), "little") for slot in (0, 1))
 
     def checkpoint_alone(self, server):

@@ -74,7 +74,7 @@ def change_on_both_sides(w, volumes):
 
 
 def play_fork(w, fork):
-    """docs/design/old-maps.md: the operator stops one etcd, and rebuilds the map if the managers ask for that."""
+    """docs/guides/losing-etcd.md: the operator stops one etcd, and rebuilds the map if the managers ask."""
     cluster, volumes = w.cluster, [f"forked{n}" for n in range(8)]
     cluster.must("balancer", "pause")
     for volume in volumes:

@@ -231,7 +231,7 @@ def foreign_drives(w):
     cluster.must("init", "--dir", folder / "other", "--manager", "127.0.0.9")
     cluster.must("--cluster", folder / "other/cluster.toml", "drive", "format", drives[0])
     cluster.must("drive", "format", drives[1])
-    data = drives[1].read_bytes()  # docs/design/on-disk-format.md: the version follows each superblock's first word.
+    data = drives[1].read_bytes()  # crates/core/store/README.md: the version follows each superblock's first word.
     drives[1].write_bytes(data.replace(data[:12], data[:8] + (1000).to_bytes(4, "little")))
     with open(drives[2], "r+b") as file:
         os.pwrite(file.fileno(), b"\x53\xef", 1080)  # Where ext4 has its magic number

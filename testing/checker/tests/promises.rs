@@ -1,4 +1,4 @@
-//! Hand-written histories: each way of breaking a promise, and odd histories that break none.
+//! Made-up histories: each way of breaking a promise, and odd histories that break none.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! When a drive may be erased, and when a marker of loss may replace a block (docs/design/protocol.md),
+//! When a drive may be erased, and when a marker of loss may replace a block (the replica's README),
 //! checked in every interleaving at small bounds.
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.

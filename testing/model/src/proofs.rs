@@ -1,4 +1,4 @@
-//! What a copy's head proves about a block that the group has lost (docs/design/protocol.md), checked in
+//! What a copy's head proves about a block that the group has lost (the replica's README), checked in
 //! every interleaving at small bounds.
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.

@@ -1,4 +1,4 @@
-//! A lone survivor whose last write may rot (docs/design/protocol.md), checked in every interleaving.
+//! A lone survivor whose last write may rot (the replica's README), checked in every interleaving.
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.
 //!

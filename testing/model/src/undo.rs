@@ -1,4 +1,4 @@
-//! What a copy keeps beneath its unsettled writes (docs/design/protocol.md), checked in every
+//! What a copy keeps beneath its unsettled writes (the replica's README), checked in every
 //! interleaving at small bounds.
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.

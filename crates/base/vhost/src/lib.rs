@@ -1,5 +1,5 @@
 //! vhost-user-blk: a virtio disk whose rings the gateway reads straight from the guest's memory.
-//! docs/operating/vhost-user.md explains it.
+//! docs/design/gateway.md explains it.
 //!
 //! Invariant: nothing that a guest writes, and nothing that its QEMU does, makes a call here
 //! block, panic or touch memory that is not that guest's.

@@ -69,8 +69,8 @@ pub struct Purge {
     pub gap: Gap,
 }
 
-/// Brings a group up to date with a volume's layers and permits. docs/operating/snapshots.md explains
-/// the layers.
+/// Brings a group up to date with a volume's layers and permits. crates/core/manager/README.md
+/// explains the layers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayerTask {
     pub volume: VolumeId,

@@ -1,7 +1,7 @@
 //! The drives that could be serving a group under another etcd, beyond a split in the network.
 //!
 //! Invariant: a drive stops being a rival only if the group is known to have served without it, or an
-//! operator has given it up. docs/design/old-maps.md has the argument.
+//! operator has given it up. The crate's README has the argument.
 
 use holdfast_block::{DriveId, Time};
 use holdfast_map::GroupRecord;

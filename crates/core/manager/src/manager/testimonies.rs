@@ -2,7 +2,7 @@
 //!
 //! etcd may have lost a change, or another etcd may have one that this one lacks. But nothing is done on
 //! a change's word unless some manager has acted on it, and each remembers the newest version that it has
-//! acted on for as long as it runs. docs/design/old-maps.md has the argument.
+//! acted on for as long as it runs. The crate's README has the argument.
 //!
 //! Invariant: a testimony is dated by its question, and counts only while the map contains its version.
 //! Majorities are those of the map's council, whatever the cluster file lists.

@@ -1,4 +1,4 @@
-//! A volume's layers and snapshots, as its record keeps them. docs/operating/snapshots.md explains them.
+//! A volume's layers and snapshots, as its record keeps them. The crate's README explains them.
 //!
 //! Invariant: `sealed_below <= vacated_below <=` the writing layer, and all three only rise. The
 //! layers of a snapshot never change; only what each of them holds does.

@@ -1,4 +1,4 @@
-//! What a copy keeps in its store beside the data. docs/design/protocol.md lists it.
+//! What a copy keeps in its store beside the data. The crate's README lists it.
 //!
 //! Invariant: metadata shares the journal's order with the data, so a value that survives a crash is
 //! true of the data that survives with it.

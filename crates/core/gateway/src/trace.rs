@@ -9,7 +9,3 @@ thread_local! {
 pub fn put(args: std::fmt::Arguments) {
     OUT.with_borrow_mut(|it| it.as_mut().map(|it| writeln!(it, "{args}")));
 }
-pub fn on(bit: u32) -> bool {
-    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("HF_TRY").map_or(0, |it| it.parse().unwrap()));
-    *BITS & bit != 0
-}

@@ -382,6 +382,7 @@ impl Scheduler {
             Place::Busy => {
                 BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction)
             }
+            _ if holdfast_share::on(32) => shards.min(1.0) * self.slowness(direction).min(MOST_SLOWNESS) * (self.slowness(Direction::Write) / self.present_slowness(Direction::Write)).powi(2).max(0.125),
             _ => shards.min(1.0) * self.slowness(direction).min(MOST_SLOWNESS),
         };
         let allowed = self.usual(direction) * 9 / 8;

@@ -4,9 +4,11 @@
 //! files and in the layout.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
+use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
 
 use super::{Cluster, Process, Role, Spec};
@@ -62,11 +64,8 @@ impl Cluster {
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
             if path.extension().is_some_and(|it| it == "toml" || it == "json") {
-                let mut text = fs::read_to_string(&path)?;
-                for (old, new) in addresses(&old).zip(addresses(&new)) {
-                    text = text.replace(&old.to_string(), &new.to_string());
-                }
-                fs::write(path, text)?;
+                let moves = addresses(&old).zip(addresses(&new));
+                fs::write(&path, readdressed(&fs::read_to_string(&path)?, moves)?)?;
             }
         }
         Ok(())
@@ -94,5 +93,27 @@ impl Cluster {
             fs::remove_dir(self.dir.join("restored"))?;
         }
         Ok(())
+    }
+}
+
+/// In one pass, because one process's new address may be another's old one.
+fn readdressed(
+    text: &str,
+    moves: impl Iterator<Item = (SocketAddr, SocketAddr)>,
+) -> Result<String> {
+    let (old, new): (Vec<_>, Vec<_>) = moves.map(|(a, b)| (a.to_string(), b.to_string())).unzip();
+    Ok(AhoCorasick::new(old)?.replace_all(text, &new))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_address_that_is_also_an_old_one_is_not_moved_again() {
+        let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let moves = [(at(20_001), at(14_337)), (at(14_337), at(64_065))];
+        let moved = readdressed("etcd 127.0.0.1:20001, gateway 127.0.0.1:14337", moves.into_iter());
+        assert_eq!(moved.unwrap(), "etcd 127.0.0.1:14337, gateway 127.0.0.1:64065");
     }
 }

@@ -114,3 +114,11 @@ All but the last were found by reading. A drive that is closed under load loses 
 
 These still need `--newest` if all servers meet them at once: a kernel or a controller that gives the same disk another WWID, `pvmove`, a changed member of an md array, and a file system whose inodes
 change with each mount. An NVMe serial as a second name was weighed, but virtual disks can share one.
+
+### A duplicate beat its returning original
+
+A test failed once in CI. Three duplicates stood aside, and their three originals started together. One original had to wait 2 s, since a manager had just heard of its
+duplicate being recovered. The other two served meanwhile, so that duplicate was told that it could catch up. It did, and the original was refused. Every block was right, but the wrong machine ended.
+
+The cause was that a duplicate gives up its identity when it stands aside, and took it back without asking. It now asks as a moved drive does, which gives the original 3 s.
+A longer wait alone would not have done, since a recovery can take any time. `duplicates::` in `replica/tests/shard` has both outcomes.

@@ -6,10 +6,9 @@
 use holdfast_block::{ChecksumKey, DriveId, Time};
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Operation, Request};
-use holdfast_map::{Endpoint, ManagerId};
+use holdfast_map::ManagerId;
 use holdfast_store::{Identify, Label, Mark, OpenError, Owner};
-use holdfast_wire::Message;
-use holdfast_wire::control::{self, Claim, Holder, ToManager};
+use holdfast_wire::control::{self, Holder};
 
 use super::alarm::{Alarm, MARK_TAG, mark_in};
 use super::contest::{Contest, Verdict};
@@ -135,9 +134,7 @@ impl Arrival {
                 Some(Err(error)) => return Some(unidentified(&error, config, slot)),
             },
             (Step::Asking(mut contest), Some(label)) => {
-                if contest.poll_question(shared.now) {
-                    ask(shared, config, slot, label);
-                }
+                contest.ask_if_due(shared, config, slot, label.drive);
                 self.step = Step::Asking(contest);
             }
             (Step::Answered(Verdict::InUse(holder)), Some(label)) => {
@@ -174,21 +171,6 @@ impl Arrival {
     fn mark(&mut self, now: Time) -> Step {
         self.due = Some((self.own.write(), now));
         Step::Marking
-    }
-}
-
-fn ask(shared: &mut Shared, config: &Config, slot: &str, label: &Label) {
-    let claim = Claim {
-        nonce: config.entropy,
-        drive: label.drive,
-        place: config.own_place(),
-        server: config.server.clone(),
-        slot: slot.into(),
-        address: config.address,
-    };
-    for &manager in &config.managers {
-        let message = Message::ToManager(ToManager::Claim(claim.clone()));
-        shared.post.send(Endpoint::Manager(manager), None, message);
     }
 }
 

@@ -7,9 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_block::Time;
-use holdfast_map::ManagerId;
-use holdfast_wire::control::Holder;
+use holdfast_block::{DriveId, Time};
+use holdfast_map::{Endpoint, ManagerId};
+use holdfast_wire::Message;
+use holdfast_wire::control::{Claim, Holder, ToManager};
+
+use crate::config::Config;
+use crate::context::Shared;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 /// Servers report each second. A machine takes longer than this to boot, so a boot waits for nothing.
@@ -36,7 +40,7 @@ pub enum Verdict {
 }
 
 impl Contest {
-    /// `has_moved` says that the drive was last used from another IP address.
+    /// `has_moved` says that the drive was last used from another IP address, or on another medium.
     pub fn new(now: Time, has_moved: bool) -> Self {
         Self {
             wait: if has_moved { MOVED_DRIVE_WAITS } else { Duration::ZERO },
@@ -51,13 +55,23 @@ impl Contest {
         self.ask_at
     }
 
-    /// Says whether to ask every manager now.
-    pub fn poll_question(&mut self, now: Time) -> bool {
-        let is_due = now >= self.ask_at;
-        if is_due {
-            self.ask_at = now + ASK_EVERY;
+    pub fn ask_if_due(&mut self, shared: &mut Shared, config: &Config, slot: &str, drive: DriveId) {
+        if shared.now < self.ask_at {
+            return;
         }
-        is_due
+        self.ask_at = shared.now + ASK_EVERY;
+        let claim = Claim {
+            nonce: config.entropy,
+            drive,
+            place: config.own_place(),
+            server: config.server.clone(),
+            slot: slot.into(),
+            address: config.address,
+        };
+        for &manager in &config.managers {
+            let message = Message::ToManager(ToManager::Claim(claim.clone()));
+            shared.post.send(Endpoint::Manager(manager), None, message);
+        }
     }
 
     pub fn hear(&mut self, now: Time, from: ManagerId, holder: Option<&Holder>) -> Option<Verdict> {

@@ -10,11 +10,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_map::Route;
+use holdfast_map::{ManagerId, Route};
 use holdfast_store::{Entry, Refusal, Store, Ticket};
-use holdfast_wire::control::{self, Standing, ToManager};
+use holdfast_wire::control::{self, Holder, Standing, ToManager};
 
+use super::contest::{Contest, Verdict};
 use super::medium;
+use crate::config::Config;
 use crate::context::{Rare, Shared, stored_map_versions};
 use crate::copy::doubt::Doubt;
 use crate::copy::metadata::{HardState, OF_THE_DRIVE};
@@ -33,6 +35,9 @@ pub struct Enrolment {
     refreshed_at: Time,
     /// The last that another server has made to this drive.
     rival_claim: Option<u64>,
+    /// A duplicate that stood aside gave up its identity, and must win it again once its groups can do
+    /// without the original. That is likely to be starting together with those that have just returned.
+    contest: Option<Contest>,
 }
 
 enum Step {
@@ -56,7 +61,14 @@ pub enum Aside {
 impl Enrolment {
     pub fn new(shared: &mut Shared, form: control::Enrolment) -> Self {
         let asking = Some((shared.nonce(), shared.now));
-        Self { form, step: Step::Presenting, asking, refreshed_at: Time(0), rival_claim: None }
+        Self {
+            form,
+            step: Step::Presenting,
+            asking,
+            refreshed_at: Time(0),
+            rival_claim: None,
+            contest: None,
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -132,10 +144,16 @@ impl Enrolment {
                 let site = routes.iter().find_map(|it| it.site(self.form.drive));
                 let is_namesake = site.is_some_and(|it| it.shard.server == shared.post.me.server);
                 self.step = Step::StandingAside(Aside::OriginalIsBack { is_namesake });
+                self.contest = None;
             }
             _ if standing == Standing::OriginalIsNeeded => {
                 shared.post.has_news |= self.aside().is_none();
                 self.step = Step::StandingAside(Aside::OriginalIsNeeded { known_starts });
+                self.contest = None;
+                self.asking = Some((shared.nonce(), shared.now + DUPLICATE_ASKS_EVERY));
+            }
+            Step::StandingAside(_) => {
+                self.contest.get_or_insert_with(|| Contest::new(shared.now, true));
                 self.asking = Some((shared.nonce(), shared.now + DUPLICATE_ASKS_EVERY));
             }
             Step::Outdating if is_outdated => self.step = Step::Enrolled,
@@ -183,7 +201,24 @@ impl Enrolment {
         Ok(self.is_done())
     }
 
-    pub fn advance(&mut self, shared: &mut Shared, store: &Store) {
+    pub fn handle_holder(&mut self, shared: &mut Shared, from: ManagerId, holder: Option<&Holder>) {
+        match self.contest.as_mut().and_then(|it| it.hear(shared.now, from, holder)) {
+            None => return,
+            Some(Verdict::Free) => {
+                (self.step, self.asking) = (Step::Presenting, Some((shared.nonce(), shared.now)));
+            }
+            Some(Verdict::InUse(holder)) => {
+                let is_namesake = holder.server == self.form.server;
+                self.step = Step::StandingAside(Aside::OriginalIsBack { is_namesake });
+            }
+        }
+        (self.contest, shared.post.has_news) = (None, true);
+    }
+
+    pub fn advance(&mut self, shared: &mut Shared, config: &Config, store: &Store) {
+        if let Some(contest) = &mut self.contest {
+            contest.ask_if_due(shared, config, &self.form.slot, self.form.drive);
+        }
         if let Step::Raising(ticket) | Step::RaisingAgain(ticket) = self.step
             && store.durable().covers(ticket)
         {

@@ -206,14 +206,16 @@ impl Drive {
 
     pub fn handle_holder(
         &mut self,
-        now: Time,
+        shared: &mut Shared,
         (from, drive): (ManagerId, DriveId),
         holder: Option<&Holder>,
     ) {
         if let Stage::Arriving(arrival) = &mut self.stage
             && arrival.report().is_some_and(|it| it.drive == drive)
         {
-            arrival.handle_holder(now, from, holder);
+            arrival.handle_holder(shared.now, from, holder);
+        } else if let Some(open) = self.open().filter(|open| open.id() == drive) {
+            open.enrolment.handle_holder(shared, from, holder);
         }
     }
 
@@ -264,7 +266,7 @@ impl Drive {
                 }),
                 Some(Err(error)) => Err(error.to_string()),
             },
-            (Stage::Open(open), None) => match (open.advance(shared), open.displaced_by) {
+            (Stage::Open(open), None) => match (open.advance(shared, config), open.displaced_by) {
                 (Ok(has_worked), None) => match open.aside() {
                     Some(Aside::OriginalIsBack { is_namesake }) => {
                         self.alarm = None;

@@ -69,7 +69,7 @@ impl Shard {
                 Message::FromManager(FromManager::Holder { nonce, drive, holder }),
             ) if nonce == self.config.entropy => {
                 for it in &mut self.drives {
-                    it.handle_holder(now, (id, drive), holder.as_ref());
+                    it.handle_holder(&mut self.shared, (id, drive), holder.as_ref());
                 }
             }
             (

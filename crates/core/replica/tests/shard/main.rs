@@ -1,5 +1,6 @@
 //! One shard on simulated drives, with no cluster around it.
 
+mod duplicates;
 mod embargoes;
 mod formats;
 mod old_maps;

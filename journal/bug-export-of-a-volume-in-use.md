@@ -10,7 +10,7 @@ Promise S9. A testing model of the operator's tools and a testing model of the c
 
 **The cost.** If an invited host has died, an export of the volume needs `volume dismiss` first, or must wait until the invitation lapses. So does a guest's start under libvirt on a host that has no sockets for it.
 
-**What is as before.** An export cannot keep a guest from connecting after the copy has begun, as [the guide](../docs/operating/hypervisors.md) has always said. A snapshot is the safe thing to export.
+**What is as before.** An export cannot keep a guest from connecting after the copy has begun, as [the guide](../docs/operating/importing.md#exporting) has always said. A snapshot is the safe thing to export.
 
 **The test** is `overtaken_commands::an_export_waits…`, and it catches the planted bug `silence-counts-as-no-clients`. Both testing models' scripts were then kept, with either fault.
 

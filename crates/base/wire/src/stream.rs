@@ -84,6 +84,8 @@ pub enum Request {
     Check {
         epoch: Epoch,
         id: u64,
+        /// How old the primary's word of them may be. More than [`FRESH_FOR`] counts as that.
+        within: Duration,
     },
     /// Asks one of a clone's own groups for a pass, with the permit of an attachment or an export. The
     /// stream id is as for `ReadSealed`.

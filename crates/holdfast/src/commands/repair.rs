@@ -46,12 +46,6 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
     let uncompared = |status: &Status| -> u64 {
         status.drives.iter().map(|drive| drive.counters.uncompared_objects).sum()
     };
-    if let count @ 1.. = uncompared(&status).saturating_sub(uncompared(&before)) {
-        eprintln!(
-            "Objects that were read but not compared with another copy: {count}. Their groups were \
-             not serving, or had one copy. Scrub again once the cluster is healthy."
-        );
-    }
     for lost in &status.lost_blocks {
         eprintln!("Lost: 4K of {} at offset {}.", lost.volume, lost.offset_bytes);
     }
@@ -75,6 +69,12 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
     let unscrubbed = status.unscrubbed(round).map(|d| format!("{}:{}", d.server, d.slot));
     let unscrubbed = unscrubbed.collect::<Vec<_>>().join(", ");
     ensure!(unscrubbed.is_empty(), "not scrubbed: {unscrubbed}; see `holdfast status`");
+    let uncompared = uncompared(&status).saturating_sub(uncompared(&before));
+    ensure!(
+        uncompared == 0,
+        "objects that were read but not compared with another copy: {uncompared}. Their groups were \
+         not serving, or had one copy. Scrub again once the cluster is healthy"
+    );
     ensure!(status.map_current, "the manager has no current map; see `holdfast status`");
     Ok(())
 }

@@ -119,7 +119,9 @@ fn read(extent: Extent) -> Read {
 fn of_a_streams_requests() {
     try_every_field(|it| it.fresh(|_, _| OPEN));
     try_every_field(|it| it.fresh(|epoch, extent| Request::Read { epoch, read: read(extent) }));
-    try_every_field(|it| it.fresh(|epoch, _| Request::Check { epoch, id: 1 }));
+    try_every_field(|it| {
+        it.fresh(|epoch, _| Request::Check { epoch, id: 1, within: Default::default() })
+    });
     try_every_field(|it| {
         it.fresh(|_, _| Request::Locate { known_config: 1, unheard_for: Duration::ZERO })
     });

@@ -3,10 +3,12 @@
 //! Invariant: a flush reads state and consumes none. It is answered once every write acknowledged
 //! before it is durable, the groups that took writes since the last flush have sent fresh word, and
 //! every other group has given a recent sign of serving. If none took any, it needs word from any one.
+//! A flush that merely repeats the last one needs word from after that one's answer.
 
 use std::collections::VecDeque;
 
-use holdfast_block::VolumeId;
+use holdfast_block::{Time, VolumeId};
+use holdfast_wire::stream::FRESH_FOR;
 use smallvec::SmallVec;
 
 use super::stripes::Stripes;
@@ -57,12 +59,20 @@ pub struct Flushes {
     last_stripe: usize,
     /// The number of the last flush that followed a write.
     last_commit: u64,
+    last_answered_at: Time,
     turn: Turn,
 }
 
 impl Flushes {
     pub fn new(volume: VolumeId) -> Self {
-        Self { volume, queue: VecDeque::new(), last_stripe: 0, last_commit: 0, turn: Turn::None }
+        Self {
+            volume,
+            queue: VecDeque::new(),
+            last_stripe: 0,
+            last_commit: 0,
+            last_answered_at: Time(0),
+            turn: Turn::None,
+        }
     }
 
     pub fn push(
@@ -78,8 +88,12 @@ impl Flushes {
             "a later flush needs less"
         );
         let is_relayed = matches!(caller, Caller::Visitor(_));
-        let arrival = Arrival { number: cx.next_number(), at: cx.now, is_relayed };
         let stripes = streams.take_written();
+        let within = match stripes.is_empty() && self.queue.is_empty() {
+            true => FRESH_FOR.min(cx.now - self.last_answered_at),
+            false => FRESH_FOR,
+        };
+        let arrival = Arrival { number: cx.next_number(), at: cx.now, within, is_relayed };
         for &stripe in &stripes {
             streams[stripe].seek_word(cx, arrival);
             (self.last_stripe, self.last_commit) = (stripe, arrival.number);
@@ -107,6 +121,7 @@ impl Flushes {
             }
             flush.caller.answer(cx, Ok(Answer::Done));
             self.queue.pop_front();
+            self.last_answered_at = cx.now;
         }
         self.take_turns(cx, streams);
     }

@@ -134,10 +134,29 @@ fn the_age_of_a_primarys_word_counts_against_the_same_2_ms() {
     for (since, expected) in [(Duration::from_millis(2), 1), (JUST_TOO_OLD, 2)] {
         let mut rig = Rig::new();
         rig.groups[0].word_age = age;
-        assert_eq!(rig.ask(Request::Flush), DONE);
+        let first = rig.submit_as(CLIENT, Request::Flush);
+        rig.collect();
         rig.now = rig.now + (since - age);
-        assert_eq!((rig.ask(Request::Flush), checks(&rig)), (DONE, [expected, 0]));
+        let second = rig.submit_as(CLIENT, Request::Flush);
+        assert_eq!(
+            ([first, second].map(|it| rig.answer(it)), checks(&rig)),
+            ([DONE; 2], [expected, 0])
+        );
     }
+}
+
+#[test]
+fn a_flush_that_repeats_the_last_needs_word_from_after_its_answer() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.now = rig.now + Duration::from_micros(200);
+    rig.save();
+    assert_eq!((rig.ask(Request::Flush), checks(&rig)), (DONE, [0, 0]));
+    rig.groups[0].is_alone = true;
+    rig.now = rig.now + Duration::from_micros(200);
+    let flush = rig.begin(Request::Flush);
+    rig.pass(1000);
+    assert_eq!(rig.answer(flush), None);
 }
 
 #[test]

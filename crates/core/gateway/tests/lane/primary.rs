@@ -161,10 +161,10 @@ impl Primary {
                 let reply = self.answer(&read);
                 self.reply(reply);
             }
-            Request::Check { epoch, id } => {
+            Request::Check { epoch, id, within } => {
                 self.checks += 1;
                 if !self.is_alone {
-                    self.reply(Reply::Checked { epoch, id, age: self.word_age });
+                    self.reply(Reply::Checked { epoch, id, age: self.word_age.min(within) });
                 }
             }
             Request::Locate { .. } => unreachable!("the rig answers these"),

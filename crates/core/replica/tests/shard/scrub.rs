@@ -83,8 +83,8 @@ pub fn enrol_with(shard: &mut Shard, now: Time, routes: &[Route]) {
     }
 }
 
-#[test]
-fn a_scrub_of_trimmed_blocks_takes_many_turns() {
+/// Its group never serves. The first scrub waits for that in vain, and later ones do not.
+fn scrubbed_once() -> (Shard, Time) {
     let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
     shard.add_drive("trimmed".into(), BLOCKS, Default::default());
     for _ in 0..3 {
@@ -93,27 +93,36 @@ fn a_scrub_of_trimmed_blocks_takes_many_turns() {
     }
     let orders = FromManager::Orders(Orders { scrub_round: 1, ..Orders::default() });
     shard.handle_message(now, MANAGER, Message::FromManager(orders));
+    let millis = (1..10_000).find(|_| {
+        now = now + std::time::Duration::from_millis(1);
+        run(&mut shard, &mut drives, &mut now);
+        shard.report().drives[0].scrubbed_round == 1
+    });
+    assert!(millis.expect("the scrub finishes") > 1000, "it would not outlast a change of primary");
+    (shard, now)
+}
+
+#[test]
+fn a_scrub_of_trimmed_blocks_takes_many_turns() {
+    let (mut shard, mut now) = scrubbed_once();
+    let orders = FromManager::Orders(Orders { scrub_round: 2, ..Orders::default() });
+    shard.handle_message(now, MANAGER, Message::FromManager(orders));
 
     let turns = (1..10_000).find(|_| {
         now = now + std::time::Duration::from_millis(1);
         shard.advance(now);
-        shard.report().drives[0].scrubbed_round == 1
+        shard.report().drives[0].scrubbed_round == 2
     });
     assert!(turns.expect("the scrub finishes") >= OBJECTS / 50, "it took {turns:?} turns");
     let uncompared = shard.report().drives[0].counters.uncompared_objects;
-    assert_eq!(uncompared, u64::from(OBJECTS), "its group does not serve, and it must say so");
+    assert_eq!(uncompared, 2 * u64::from(OBJECTS), "its group does not serve, and it must say so");
 }
 
 #[test]
 fn a_verification_goes_ahead_of_a_scrub_and_counts_only_for_a_while() {
-    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
-    shard.add_drive("trimmed".into(), BLOCKS, Default::default());
-    for _ in 0..3 {
-        run(&mut shard, &mut drives, &mut now);
-        enrol(&mut shard, now);
-    }
+    let (mut shard, mut now) = scrubbed_once();
     let verifications = vec![(DriveId(1), GROUP)];
-    let orders = FromManager::Orders(Orders { scrub_round: 1, verifications, ..Orders::default() });
+    let orders = FromManager::Orders(Orders { scrub_round: 2, verifications, ..Orders::default() });
     shard.handle_message(now, MANAGER, Message::FromManager(orders));
     let mut after = |millis| {
         now = now + std::time::Duration::from_millis(millis);
@@ -121,8 +130,8 @@ fn a_verification_goes_ahead_of_a_scrub_and_counts_only_for_a_while() {
         let report = shard.report().drives.remove(0);
         (report.copies[0].is_verified, report.scrubbed_round)
     };
-    let turns = (1..10_000).find(|_| after(1) == (true, 0));
+    let turns = (1..10_000).find(|_| after(1) == (true, 1));
     assert!(turns.expect("it finishes") >= OBJECTS / 50, "it cannot have read everything");
-    assert!((1..10_000).any(|_| after(1) == (true, 1)), "the scrub goes on");
-    assert_eq!(after(60_000), (false, 1));
+    assert!((1..10_000).any(|_| after(1) == (true, 2)), "the scrub goes on");
+    assert_eq!(after(60_000), (false, 2));
 }

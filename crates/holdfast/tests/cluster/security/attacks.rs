@@ -280,7 +280,8 @@ fn a_hypervisor_reads_no_snapshot_and_keeps_no_permit() -> Result<()> {
         cluster.run(command)?;
     }
     soon("its stream to be closed", || {
-        let reply = evil.ask(db, stream, Request::Check { epoch, id: 1 })?;
+        let reply =
+            evil.ask(db, stream, Request::Check { epoch, id: 1, within: Default::default() })?;
         Ok(matches!(reply, Reply::Closed(_)).then_some(()))
     })?;
     assert_eq!(evil.ask_anew(db, OPEN)?.1, Reply::Closed(Closure::Fenced));

@@ -18,8 +18,51 @@ use crate::copy::{metadata, saved_fences};
 
 const MAX_OBJECTS: usize = 256;
 
+/// What the scrub wants compared next. It outlasts a change of primary, which ends any [`Comparison`].
+pub enum NextComparison {
+    None,
+    Wanted {
+        object: ObjectKey,
+        until: Time,
+    },
+    /// Later objects are not waited for, or a stalled group would hold up the whole drive's scrub.
+    GivenUp,
+}
+
+impl NextComparison {
+    pub fn is_wanted(&self) -> bool {
+        matches!(self, Self::Wanted { .. })
+    }
+
+    pub fn want(&mut self, cx: &mut Context, object: ObjectKey) {
+        let until = match *self {
+            Self::None => cx.now() + cx.timing().patience(),
+            Self::GivenUp => cx.now(),
+            Self::Wanted { until, .. } => {
+                cx.local.counters.uncompared_objects += 1;
+                until
+            }
+        };
+        *self = Self::Wanted { object, until };
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        begin: impl FnOnce(&mut Context, ObjectKey) -> bool,
+    ) {
+        let Self::Wanted { object, until } = *self else { return };
+        if !cx.route.record.counts(cx.me()) || begin(cx, object) {
+            *self = Self::None;
+        } else if cx.now() >= until {
+            cx.local.counters.uncompared_objects += 1;
+            *self = Self::GivenUp;
+        }
+    }
+}
+
 pub struct Comparison {
-    object: ObjectKey,
+    pub object: ObjectKey,
     other: DriveId,
     started: Time,
     asking: Asking,

@@ -44,9 +44,9 @@ impl Serving {
             Request::Locate { .. } => {
                 return cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
             }
-            Request::Check { epoch, id } => {
+            Request::Check { epoch, id, within } => {
                 if streams.addressed(cx, lane, stream, epoch).is_some() {
-                    self.checks.add(cx, sequencer, lane, stream, id);
+                    self.checks.add(cx, sequencer, lane, stream, id, within);
                 }
                 return;
             }

@@ -95,3 +95,23 @@ fn the_scrub_does_not_wait_long_for_a_group_that_has_stalled() {
     rig.it.pass(rig.it.shared.timing.patience() * 2);
     assert!(!rig.is_finished_at(5) && rig.comparison.is_stuck);
 }
+
+#[test]
+fn an_object_waits_for_a_change_of_primary_but_not_for_a_stall() {
+    let (mut it, mut next) = (Fixture::new(record(&[A, B, C], &[])), NextComparison::None);
+    let patience = it.shared.timing.patience();
+    next.want(&mut it.cx(), OBJECT);
+    it.pass(patience / 2);
+    next.advance(&mut it.cx(), |_, _| false);
+    assert!(next.is_wanted());
+    next.advance(&mut it.cx(), |_, object| object == OBJECT);
+    assert_eq!((next.is_wanted(), it.cx().local.counters.uncompared_objects), (false, 0));
+
+    next.want(&mut it.cx(), OBJECT);
+    it.pass(patience);
+    for skipped in 1..=2 {
+        next.advance(&mut it.cx(), |_, _| false);
+        assert_eq!((next.is_wanted(), it.cx().local.counters.uncompared_objects), (false, skipped));
+        next.want(&mut it.cx(), OBJECT);
+    }
+}

@@ -24,8 +24,8 @@ pub struct Repairs {
 }
 
 impl Repairs {
-    pub fn end(self, cx: &mut Context) {
-        cx.local.counters.uncompared_objects += u64::from(self.comparison.is_some());
+    pub fn compared_object(&self) -> Option<ObjectKey> {
+        self.comparison.as_ref().map(|it| it.object)
     }
 
     pub fn has_stuck_repair(&self) -> bool {

@@ -27,6 +27,8 @@ struct Rig {
     it: Fixture,
     sequencer: Sequencer,
     checks: Checks,
+    /// What the lane asks for.
+    within: Duration,
 }
 
 fn shard(drive: DriveId) -> ShardId {
@@ -48,7 +50,7 @@ impl Rig {
             let ack = Ack { serial: 1, echo: Some(now.0), stint: STINT, ..Ack::default() };
             sequencer.handle_ack(&mut it.cx(), drive, 1, ack);
         }
-        let mut rig = Self { it, sequencer, checks: Checks::default() };
+        let mut rig = Self { it, sequencer, checks: Checks::default(), within: FRESH * 100 };
         rig.said();
         rig
     }
@@ -60,7 +62,7 @@ impl Rig {
             LaneId { gateway: GatewayId(1), index: 0 },
             StreamId { group, volume, claim, number: 1 },
         );
-        self.checks.add(&mut self.it.cx(), &mut self.sequencer, lane, stream, 1);
+        self.checks.add(&mut self.it.cx(), &mut self.sequencer, lane, stream, 1, self.within);
         self.said()
     }
 
@@ -155,4 +157,16 @@ fn a_hail_that_may_have_been_lost_is_repeated() {
     rig.it.pass(rig.it.shared.timing.heartbeat + INSTANT);
     rig.advance();
     assert_eq!(rig.said(), [Hail(C)]);
+}
+
+#[test]
+fn a_check_can_ask_for_newer_word_and_holds_up_no_other() {
+    let mut rig = Rig::new();
+    rig.within = FRESH / 4;
+    assert_eq!(rig.check(FRESH / 2, 1), [Hail(B), Hail(C)]);
+    rig.within = FRESH;
+    assert_eq!(rig.check(Duration::ZERO, 2), [Answer(FRESH / 2)]);
+    let sent = rig.it.shared.now;
+    assert_eq!(rig.hear(B, STINT, sent), []);
+    assert_eq!(rig.hear(C, STINT, sent), [Answer(Duration::ZERO)]);
 }

@@ -2,12 +2,13 @@
 //!
 //! Invariant: a scrub succeeds only if every copy was checked and no block is lost.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::time::Duration;
 
 use crate::units::parse_duration;
 use anyhow::ensure;
-use holdfast_manager::api::Status;
+use holdfast_manager::api::DriveStatus;
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 
@@ -36,16 +37,13 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
             eprintln!("Waiting for {left} of {} drives.", status.drives.len());
         }
     })?;
-    let repaired = |status: &Status| -> u64 {
-        status.drives.iter().map(|drive| drive.counters.repaired_blocks).sum()
+    // A restart sets a drive's counters back to zero.
+    let meanwhile = |count: fn(&DriveStatus) -> u64| -> u64 {
+        let before: HashMap<_, _> = before.drives.iter().map(|it| (&it.id, count(it))).collect();
+        let since = |it: &DriveStatus| count(it).checked_sub(*before.get(&it.id)?);
+        status.drives.iter().map(|it| since(it).unwrap_or(count(it))).sum()
     };
-    eprintln!(
-        "Blocks repaired meanwhile: {}.",
-        repaired(&status).saturating_sub(repaired(&before))
-    );
-    let uncompared = |status: &Status| -> u64 {
-        status.drives.iter().map(|drive| drive.counters.uncompared_objects).sum()
-    };
+    eprintln!("Blocks repaired meanwhile: {}.", meanwhile(|it| it.counters.repaired_blocks));
     for lost in &status.lost_blocks {
         eprintln!("Lost: 4K of {} at offset {}.", lost.volume, lost.offset_bytes);
     }
@@ -69,7 +67,7 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
     let unscrubbed = status.unscrubbed(round).map(|d| format!("{}:{}", d.server, d.slot));
     let unscrubbed = unscrubbed.collect::<Vec<_>>().join(", ");
     ensure!(unscrubbed.is_empty(), "not scrubbed: {unscrubbed}; see `holdfast status`");
-    let uncompared = uncompared(&status).saturating_sub(uncompared(&before));
+    let uncompared = meanwhile(|it| it.counters.uncompared_objects);
     ensure!(
         uncompared == 0,
         "objects that were read but not compared with another copy: {uncompared}. Their groups were \

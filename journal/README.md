@@ -229,6 +229,8 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [The host that flattened a clone could change that clone's snapshots](bug-flattening-host-changes-snapshots.md)
 - [The flush storm did not build up on a busy machine](bug-flush-storm-never-builds-up.md)
 - [A flush succeeded although its copies had gone](bug-flush-succeeds-without-copies.md)
+- [A flush succeeded on the word that had answered the last one](bug-repeated-flush-reuses-word.md)
+- [A scrub that met a hand-over compared nothing, and succeeded](bug-scrub-skips-a-hand-over.md)
 - [An idle drive that hung only on writes passed for a sound one](bug-idle-drive-hangs-on-writes.md)
 - [After a forced takeover the old guest hung](bug-forced-takeover-hangs-the-guest.md)
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)

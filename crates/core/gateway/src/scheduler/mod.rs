@@ -233,7 +233,11 @@ impl Scheduler {
         Conditions {
             leeway: self.rules.leeway * self.slowness(direction),
             busy_leeway: self.rules.leeway * self.present_slowness(direction),
-            is_congested: link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
+            is_congested: link.is_some_and(|it| {
+                let gate = &it.gates[Tier::Awaited as usize][direction as usize];
+                let is_short = !gate.line.is_empty() || self.overloads[direction as usize].is_held(now);
+                it.paths[direction as usize].is_congested(now) && (is_short || !holdfast_share::on(256))
+            }),
             is_committing: false,
             unsaved: 0,
         }

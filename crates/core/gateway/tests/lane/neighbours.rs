@@ -150,6 +150,24 @@ fn in_an_overload_those_that_did_not_surge_go_on_as_before() {
 }
 
 #[test]
+fn a_rate_that_was_carried_beside_a_short_queue_is_kept_in_an_overload() {
+  for case in 0..4 {
+    let mut town = Town::new(4, THIN);
+    town.add(4, 0..4, commits(50));
+    town.run(1000);
+    match case { 0 => town.physics.round_trip = micros(4000), 1 => town.add(4, 0..4, LOAD), 2 => town.add(4, 0..4, SCAN), _ => town.add(40, 0..4, commits(280)) }
+    town.run(1000);
+    town.add(12, 0..4, commits(78));
+    let got = town.run(3000);
+    let n = got.len();
+    println!("{case} before {:?} {}", p99(&got[n-12..]), share(&got[n-12..]));
+    town.add(40, 0..4, commits(280));
+    let got = town.run(10_000);
+    println!("{case} {:?} {} all {} old {:?}", p99(&got[n-12..n]), share(&got[n-12..n]), share(&got), p99(&got[..4]));
+  }
+}
+
+#[test]
 fn a_network_that_shrinks_below_what_was_earned_gets_no_long_queue() {
     let mut town = Town::new(4, Physics { unit: micros(25), ..THIN });
     town.add(16, 0..4, commits(400));

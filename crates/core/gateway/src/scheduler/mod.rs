@@ -311,6 +311,8 @@ impl Scheduler {
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
         let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
+        let writes = &self.links[&ticket.shard].paths[Direction::Write as usize];
+        let beside_commits = (holdfast_share::on(512) && ticket.class >= Class::Bulk && is_crowded && writes.is_congested(now) && (holdfast_share::on(1024) || self.overloads[1].is_held(now))).then(|| writes.distance() + writes.allowed_queue(now, self.overloads[1].is_held(now)) / 2);
         let overload = &mut self.overloads[ticket.direction as usize];
         let path = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths
             [ticket.direction as usize];
@@ -333,7 +335,7 @@ impl Scheduler {
             _ => (allowed, 0.25),
         };
         let least = requests * cost_of(1) as f32;
-        let terms = Terms { allowed: path.distance() + queue, least, most: f32::MAX };
+        let terms = Terms { allowed: beside_commits.unwrap_or(Duration::MAX).min(path.distance() + queue), least, most: f32::MAX };
         self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
     }
 

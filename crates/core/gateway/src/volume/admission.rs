@@ -120,7 +120,7 @@ impl Volume {
         }
         if class < Class::Bulk {
             let most = if holdfast_share::on(1) { Some(32) } else if holdfast_share::on(2) { Some(16) } else { None };
-            return Treatment { class, piece_blocks: most.filter(|_| moves_data && !kind.is_read() && blocks > 32), makes_way: false };
+            return Treatment { class, piece_blocks: most.filter(|_| moves_data && !kind.is_read() && blocks > 64), makes_way: false };
         }
         let piece_blocks =
             moves_data.then(|| cx.scheduler.piece_blocks(cx.now, (id, shard), direction));

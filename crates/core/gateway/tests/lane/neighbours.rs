@@ -168,6 +168,17 @@ fn a_rate_that_was_carried_beside_a_short_queue_is_kept_in_an_overload() {
 }
 
 #[test]
+fn a_rate_that_was_x() {
+    for (n, blocks) in [(24, 128), (24, 250), (2, 128), (2, 250)] {
+        let (mut town, _) = town(1, QUICK);
+        town.add(n, 0..1, Job { op: Op::Append, blocks, depth: 1, ..SCAN });
+        town.run(200);
+        let got = town.run(400);
+        println!("x {n} {blocks} {:?} {}", p99(&got[..4]), share(&got[4..]));
+    }
+}
+
+#[test]
 fn a_network_that_shrinks_below_what_was_earned_gets_no_long_queue() {
     let mut town = Town::new(4, Physics { unit: micros(25), ..THIN });
     town.add(16, 0..4, commits(400));

@@ -5,12 +5,13 @@
 //! spans three racks, and takes the lowest unused number, so of two managers only one founds it, and a
 //! founding that failed leaves no hole. A rebuild of the map would take that for a group on silent drives.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{DriveId, GroupId};
-use holdfast_map::GroupRecord;
+use holdfast_map::{GroupRecord, Member};
+use holdfast_wire::control::Headroom;
 
-use super::balance::levels;
+use super::balance::{MOST_AT_ONCE, levels};
 use super::copysets::{Copyset, Copysets};
 use super::placement::{Candidate, Placer};
 use crate::api::Duty;
@@ -20,7 +21,45 @@ use crate::{COPIES, Config};
 /// No drive is taken past this many times its share just to partner the drives of a larger rack.
 const MOST_SHARES: usize = 3;
 
-pub struct Founder<'a> {
+/// A plan adds one group for so many that exist.
+const GROUPS_PER_PLANNED: usize = 8;
+
+/// The groups to found next. Laying out even one takes a look at all that exist, so a large cluster
+/// lays out many batches at a time.
+#[derive(Default)]
+pub struct Plan(VecDeque<GroupRecord>);
+
+impl Plan {
+    /// Empty once there are enough groups.
+    pub fn next_batch(&mut self, view: View, config: &Config) -> Vec<GroupRecord> {
+        let is_founded = |planned: &&GroupRecord| {
+            view.map.groups.get(&planned.id).and_then(Copyset::of) == Copyset::of(planned)
+        };
+        let founded = self.0.iter().take_while(is_founded).count();
+        self.0.drain(..founded);
+        if founded == 0 || !self.can_go_on(view) {
+            let batches = view.map.groups.len() / GROUPS_PER_PLANNED / MOST_AT_ONCE + 1;
+            self.0 = Founder::new(view, config).take(batches * MOST_AT_ONCE).collect();
+        }
+        self.0.iter().take(MOST_AT_ONCE).cloned().collect()
+    }
+
+    /// Whether it begins where the map's groups end, and the drives of its next batch are still fit.
+    fn can_go_on(&self, view: View) -> bool {
+        let (map, end) = (view.map, GroupId(view.map.groups.len() as u32));
+        let is_fit = |it: &Member| {
+            view.is_up(it.drive)
+                && view.headroom(it.drive) == Headroom::Enough
+                && map.duty(it.drive) == Duty::InService
+                && map.rack_id(it.drive) == it.rack
+        };
+        map.next_group() == end
+            && self.0.front().is_some_and(|first| first.id == end)
+            && self.0.iter().take(MOST_AT_ONCE).flat_map(|group| &group.members).all(is_fit)
+    }
+}
+
+struct Founder<'a> {
     view: View<'a>,
     placer: Placer<'a>,
     /// In a cluster that is large enough to limit them.
@@ -42,7 +81,7 @@ pub fn is_due(view: View, config: &Config) -> bool {
 }
 
 impl<'a> Founder<'a> {
-    pub fn new(view: View<'a>, config: &Config) -> Self {
+    fn new(view: View<'a>, config: &Config) -> Self {
         // A replacement drive is kept for the groups of the one it replaces.
         let heirs: BTreeSet<_> = (view.map.drives.keys())
             .filter(|&&drive| view.map.load(drive) > 0)

@@ -73,6 +73,15 @@ impl<'a> Candidates<'a> {
         }
     }
 
+    /// For groups that are not in the map yet. Those of one copyset would all come to the same choice.
+    pub fn name_for_new(&mut self, config: &Config, groups: &mut [GroupRecord]) {
+        let are_shared = copysets::are_limited(self.view.map, config);
+        for alike in groups.chunk_by_mut(|a, b| are_shared && Copyset::of(a) == Copyset::of(b)) {
+            let standbys = self.standbys_for(config, &alike[0]);
+            alike.iter_mut().for_each(|group| group.standbys.clone_from(&standbys));
+        }
+    }
+
     /// The standbys that the group should have. Those that it has stay, unless others suit it better.
     pub fn standbys_for(&mut self, config: &Config, group: &GroupRecord) -> Vec<DriveId> {
         let view = self.view;

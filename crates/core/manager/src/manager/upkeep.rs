@@ -3,19 +3,20 @@
 //! Invariant: one batch is under way at a time, so each is planned from a map that shows the last,
 //! and it is small enough that a proposal never waits long behind it. Rebuilds go first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
 use holdfast_map::GroupRecord;
 
 use super::absorptions::Absorptions;
+use super::agenda::Agenda;
 use super::scheduler::Scheduler;
 use super::sweeper::Sweeper;
 use super::{Job, Manager, Task};
 use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::{self, Need};
-use crate::decide::founding::Founder;
+use crate::decide::founding::Plan;
 use crate::decide::standbys::Candidates;
 use crate::decide::{elections, erasure, limps, notices, rebuild};
 use crate::etcd::{Priority, Revision};
@@ -34,7 +35,7 @@ const STANDBYS_AT_ONCE: usize = 256;
 
 pub struct Upkeep {
     /// Groups that a report has shown to be stalled or irregular.
-    to_review: BTreeSet<GroupId>,
+    pub agenda: Agenda,
     review_at: Time,
     /// The groups that the last review would have given a new member, each with its config then.
     growing: BTreeMap<GroupId, u32>,
@@ -56,18 +57,24 @@ pub struct Upkeep {
     under_way: usize,
 }
 
-#[derive(Clone, Copy)]
 struct Founding {
     /// How many drives it is laid out for.
     drives_up: usize,
     /// When so many were last up.
     complete_at: Time,
+    plan: Plan,
+}
+
+impl Founding {
+    fn new(now: Time, drives_up: usize) -> Self {
+        Self { drives_up, complete_at: now, plan: Plan::default() }
+    }
 }
 
 impl Upkeep {
     pub fn new(now: Time) -> Self {
         Self {
-            to_review: BTreeSet::new(),
+            agenda: Agenda::default(),
             review_at: now,
             growing: BTreeMap::new(),
             next_standbys: (GroupId(0), now),
@@ -83,10 +90,6 @@ impl Upkeep {
             scheduler: Scheduler::default(),
             under_way: 0,
         }
-    }
-
-    pub fn review(&mut self, group: GroupId) {
-        self.to_review.insert(group);
     }
 
     pub fn drive_added(&mut self, now: Time) {
@@ -165,7 +168,10 @@ impl Manager {
         // plan go after the others, or one that kept changing would hold up every rebuild.
         let (mut steady, mut changed) = (Vec::new(), Vec::new());
         let last_plan = std::mem::take(&mut self.upkeep.growing);
-        for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
+        // If their swap has failed, they wait neither for another report nor for their turn.
+        last_plan.keys().for_each(|&id| self.upkeep.agenda.remove(id));
+        let due = std::iter::from_fn(|| self.upkeep.agenda.pop()).take(BATCH);
+        for id in last_plan.keys().copied().chain(due) {
             let Some(group) = self.map.groups.get(&id) else { continue };
             match rebuild::review(view, &self.config, group, &mut shared) {
                 Some(next) if takes_room(group, &next) => {
@@ -180,11 +186,9 @@ impl Manager {
                 break;
             }
         }
-        if self.upkeep.to_review.is_empty() {
+        if self.upkeep.agenda.is_empty() {
             self.upkeep.review_at = now + REVIEW_PERIOD;
         }
-        // If the swap fails, they do not wait for another report.
-        self.upkeep.to_review.extend(self.upkeep.growing.keys());
         // Failing those, any one of the others. It cannot be told which of them will change again.
         let lot = shuffle(now.0, 0) as usize % changed.len().max(1);
         let grown = match steady.is_empty() {
@@ -258,7 +262,7 @@ impl Manager {
                 return is_due.then(|| begin_moves(&self.map, groups));
             }
             Need::Found if quiet >= settle * PATIENCE || !awaits_a_drive(view) => {
-                upkeep.founding = Some(Founding { drives_up: drives_up(view), complete_at: now });
+                upkeep.founding = Some(Founding::new(now, drives_up(view)));
             }
             Need::Found | Need::Patience => {}
             Need::Nothing => (upkeep.uneven_since, upkeep.survey_at) = (None, now + rest),
@@ -269,17 +273,17 @@ impl Manager {
     /// In one swap. Each group's place depends on those before it, so parts of two managers' plans would
     /// not add up to an even whole. Nor would a plan that leaves out drives which are silent for a moment.
     fn plan_founding(&mut self, now: Time) -> Option<Edit> {
-        let (up, founding) = (drives_up(self.view(now)), self.upkeep.founding.as_mut()?);
+        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+        let (up, founding) = (drives_up(view), self.upkeep.founding.as_mut()?);
         if up < founding.drives_up && now - founding.complete_at < self.config.settle * PATIENCE {
             return None;
         }
-        *founding = Founding { drives_up: up, complete_at: now };
-        let founder = Founder::new(self.view(now), &self.config);
-        let mut batch: Vec<_> = founder.take(balance::MOST_AT_ONCE).collect();
-        let mut candidates = Candidates::new(self.view(now));
-        for group in &mut batch {
-            group.standbys = candidates.standbys_for(&self.config, group);
+        if up != founding.drives_up {
+            *founding = Founding::new(now, up);
         }
+        founding.complete_at = now;
+        let mut batch = founding.plan.next_batch(view, &self.config);
+        Candidates::new(view).name_for_new(&self.config, &mut batch);
         match batch.first() {
             Some(first) => tracing::info!("founding {} groups from {}", batch.len(), first.id),
             None => self.upkeep.founding = None,

@@ -215,3 +215,18 @@ fn a_server_that_is_carried_to_another_rack_is_counted_there() {
         assert!(group.member(DriveId(0)).is_none_or(|it| it.rack == RackId::named("rack1")));
     }
 }
+
+/// The dark rack leaves 2,000 groups irregular, and reports name them faster than they are reviewed.
+#[test]
+fn busy_managers_rebuild_the_last_groups_as_well_as_the_first() {
+    let mut world = World::healthy(4, 24, 12);
+    (0..24).step_by(4).for_each(|server| world.servers[server].up = false);
+    world.run(4);
+    world.managers.iter_mut().for_each(|node| node.ticks_per_turn = 20);
+    let failed = world.servers[1].bays[0].drive;
+    world.servers[1].bays[0].state = DriveState::Failed("replace it".into());
+    world.run(5);
+    let mut waiting = world.groups();
+    waiting.retain(|group| group.member(failed).is_some() && group.members.len() == 3);
+    assert_eq!(Vec::from_iter(waiting.iter().map(|group| group.id)), []);
+}

@@ -43,6 +43,8 @@ pub struct ManagerNode {
     pub is_walled_off: bool,
     /// The other managers get no testimony from it.
     pub is_mute: bool,
+    /// It is so busy that it acts only once in so many ticks.
+    pub ticks_per_turn: usize,
     has_read_its_file: bool,
 }
 
@@ -83,6 +85,7 @@ impl ManagerNode {
             deaf_to: BTreeSet::new(),
             is_walled_off: false,
             is_mute: false,
+            ticks_per_turn: 1,
             has_read_its_file: false,
         }
     }
@@ -196,7 +199,8 @@ impl World {
             }
         }
         // All plan before any is heard by etcd, so that they collide.
-        self.managers.iter_mut().for_each(|node| node.core.advance(self.now));
+        let has_turn = |node: &&mut ManagerNode| self.ticks.is_multiple_of(node.ticks_per_turn);
+        self.managers.iter_mut().filter(has_turn).for_each(|node| node.core.advance(self.now));
         for number in 0..self.managers.len() {
             let owner = if self.managers[number].shares_the_fork { 2 } else { number };
             let mut fork = self.managers[owner].fork.take();

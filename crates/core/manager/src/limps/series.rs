@@ -30,6 +30,9 @@ const GRAVE_SHARE: f64 = 0.25;
 /// make two, because shards report at different moments.
 const DOUBTFUL_ROUNDS: usize = 3;
 const LASTING_ROUNDS: usize = 6;
+/// One of those must be among so many of the newest. After a burst that made everyone late, the last to
+/// finish stand out once the others' evidence has aged, although they have long been well.
+const RECENT_ROUNDS: usize = 3;
 /// A suspect that is written this many times as much as its peers is busy rather than broken. Its
 /// witnesses would fare no better.
 const BUSY_FACTOR: u64 = 3;
@@ -132,17 +135,17 @@ impl Series {
 
     /// Whether it would stand out among faultless peers. Nearly all are spared a comparison by this.
     pub fn is_often_late(&self) -> bool {
-        (0..THRESHOLDS.len()).any(|level| self.bad_rounds(level, 0.0) >= DOUBTFUL_ROUNDS)
+        (0..THRESHOLDS.len()).any(|level| self.bad_rounds(ROUNDS, level, 0.0) >= DOUBTFUL_ROUNDS)
     }
 
-    /// The rounds in which more than the `usual` share was late by this level's threshold.
-    fn bad_rounds(&self, level: usize, usual: f64) -> usize {
-        let shares = self.0.iter().map(|round| round.share(level));
+    /// Of the `newest` rounds, those in which more than the `usual` share was late by this level's threshold.
+    fn bad_rounds(&self, newest: usize, level: usize, usual: f64) -> usize {
+        let shares = self.0[..newest].iter().map(|round| round.share(level));
         let bad = shares.filter(|&share| share > usual.max(HARMLESS_SHARES[level]));
         bad.map(|share| 1 + usize::from(share > GRAVE_SHARE)).sum()
     }
 
-    /// If it stands out: how, and whether that has lasted.
+    /// If it stands out: how, and whether that has lasted until now.
     pub fn compare(&self, norm: &Norm) -> Option<(Evidence, bool)> {
         let total = self.total();
         if total.blocks > norm.blocks.max(total.operations) * BUSY_FACTOR {
@@ -152,7 +155,7 @@ impl Series {
             let usual = norm.usual_share(level);
             let is_significant =
                 total.late[level] as f64 >= usual * total.operations as f64 + SURPLUS;
-            if is_significant { self.bad_rounds(level, usual) } else { 0 }
+            if is_significant { self.bad_rounds(ROUNDS, level, usual) } else { 0 }
         };
         let (rounds, level) = (0..THRESHOLDS.len()).map(|it| (bad_rounds(it), it)).max()?;
         let evidence = Evidence {
@@ -161,7 +164,8 @@ impl Series {
             peers_per_mille: per_mille(norm.late_shares[level]),
             ..Evidence::default()
         };
-        (rounds >= DOUBTFUL_ROUNDS).then_some((evidence, rounds >= LASTING_ROUNDS))
+        let goes_on = self.bad_rounds(RECENT_ROUNDS, level, norm.usual_share(level)) > 0;
+        (rounds >= DOUBTFUL_ROUNDS).then_some((evidence, rounds >= LASTING_ROUNDS && goes_on))
     }
 }
 

@@ -549,3 +549,17 @@ fn nobody_flaps_where_most_servers_are_dropped_now_and_then() {
     run(&mut world, 5, &all_well);
     assert_eq!(blamed(&mut world), []);
 }
+
+#[test]
+fn the_last_to_finish_a_burst_is_not_blamed_once_the_others_lateness_is_forgotten() {
+    let mut world = World::healthy(3, 6, 2);
+    let queued = Lateness { on_the_way: Stage { took: [100; 6], late: [30; 6] }, ..PUNCTUAL };
+    let idle = Lateness { operations: 5, blocks: 5, ..PUNCTUAL };
+    let rest = Lateness { on_the_way: Stage { took: [5; 6], late: [5; 6] }, ..idle };
+    run(&mut world, 10, &|_, _, _| queued);
+    run(&mut world, 3, &|_, to, _| if to == 0 { rest } else { idle });
+    for _ in 0..15 {
+        run(&mut world, 1, &|_, _, _| idle);
+        assert_eq!(blamed(&mut world), []);
+    }
+}

@@ -40,6 +40,7 @@ pub struct Costs {
     pub map: Count,
     /// Those that changed something.
     pub etcd_transactions: u64,
+    pub group_changes: usize,
     pub etcd_written_bytes: u64,
     /// By managers that load the whole map.
     pub etcd_loaded_bytes: u64,

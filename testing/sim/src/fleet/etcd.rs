@@ -51,6 +51,8 @@ impl World {
                 changes.iter().map(|it| it.key.len() + it.value.as_ref().map_or(0, Vec::len));
             self.costs.etcd_written_bytes += bytes.sum::<usize>() as u64;
             self.costs.etcd_transactions += 1;
+            self.costs.group_changes +=
+                changes.iter().filter(|it| it.key.starts_with("holdfast/groups/")).count();
             for watcher in self.etcd.watchers.clone() {
                 self.answer(watcher, etcd::Event::Changed { revision, changes: changes.clone() });
             }

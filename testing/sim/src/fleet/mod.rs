@@ -14,6 +14,7 @@ mod overload;
 mod returns;
 mod staggered;
 mod step;
+mod uneven;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ pub use self::costs::Costs;
 use self::guests::{Guest, Mood};
 pub use self::limps::Limping;
 pub use self::staggered::StaggeredCut;
+pub use self::uneven::Churn;
 use self::world::{MANAGERS, World};
 use crate::dice::millis;
 use crate::world::{Core, Input, Pid};

@@ -33,6 +33,10 @@ impl Port {
         Self { for_each_message, free_at: Time(0) }
     }
 
+    pub fn stop(&mut self, now: Time, span: Duration) {
+        self.free_at = self.free_at.max(now) + span;
+    }
+
     fn pass(&mut self, now: Time) -> Duration {
         self.free_at = self.free_at.max(now) + self.for_each_message;
         self.free_at - now

@@ -27,16 +27,7 @@ impl Fleet {
         };
         let mut story = Story::begin(self, &mut tell)?;
         story.pass("idle", Mood::Resting, millis(2000))?;
-        let world = &mut story.world;
-        for _ in 0..self.servers {
-            let percent = world.dice.within(100..=200) as u32;
-            world.ports.push(Port::new(Duration::from_secs(1) * percent / 100 / messages));
-        }
-        let shards = (0..self.servers).flat_map(|it| vec![it; self.drives.into()]);
-        let ports = shards.chain((0..self.servers).cycle());
-        for (process, port) in world.processes[MANAGERS..].iter_mut().zip(ports) {
-            process.port = Some(port);
-        }
+        story.limit_networks(messages);
         story.pass("overload", Mood::Peak, millis(10_000))?;
         story.stretch("reading back", |story| {
             story.set_mood(Mood::ReadingBack);
@@ -44,5 +35,20 @@ impl Fleet {
         })?;
         story.verdict()?;
         Ok(overload)
+    }
+}
+
+impl Story<'_> {
+    pub(super) fn limit_networks(&mut self, messages: u32) {
+        let Self { world, fleet, .. } = self;
+        for _ in 0..fleet.servers {
+            let percent = world.dice.within(100..=200) as u32;
+            world.ports.push(Port::new(Duration::from_secs(1) * percent / 100 / messages));
+        }
+        let shards = (0..fleet.servers).flat_map(|it| vec![it; fleet.drives.into()]);
+        let ports = shards.chain((0..fleet.servers).cycle());
+        for (process, port) in world.processes[MANAGERS..].iter_mut().zip(ports) {
+            process.port = Some(port);
+        }
     }
 }

@@ -148,3 +148,16 @@ fn damaged_memory_fails_the_volume_and_is_kept_for_inspection() {
         assert_eq!(rig.host.regions(), [VOLUME]);
     }
 }
+
+/// An opening costs about 40 µs, and a real volume has up to 16. So the last guest waits for seconds.
+#[test]
+#[should_panic(expected = "went before the guest's first write")]
+fn known_bug_a_reload_opens_every_stream_before_it_serves_anyone() {
+    let mut rig = Rig::new();
+    for number in 100..2100 {
+        rig.add_neighbour(number);
+    }
+    rig.messages = 0;
+    rig.restart();
+    assert!(rig.messages < 1000, "{} messages went before the guest's first write", rig.messages);
+}

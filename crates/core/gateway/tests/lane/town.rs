@@ -101,6 +101,18 @@ pub struct Town {
     rivals: Rivals,
 }
 
+impl Rig {
+    /// It is granted with the next list.
+    pub fn add_neighbour(&mut self, number: u64) {
+        let mut grant = self.grant.clone().unwrap();
+        grant.volume.id = VolumeId(number);
+        grant.attachment = AttachmentId { volume: VolumeId(number), number };
+        let attachment = Attachment::new(grant.attachment, HERE);
+        grant.attachments = Attachments::default().attaching(attachment).unwrap();
+        self.neighbours.push(grant);
+    }
+}
+
 impl Town {
     pub fn new(lanes: usize, physics: Physics) -> Self {
         Self::of((0..lanes).map(|_| Rig::new()).collect(), physics)
@@ -132,12 +144,7 @@ impl Town {
     pub fn add(&mut self, count: usize, lanes: impl Iterator<Item = usize> + Clone, job: Job) {
         for lane in lanes.cycle().take(count) {
             let (rig, number) = (&mut self.rigs[lane], 100 + self.workers.len() as u64);
-            let mut grant = rig.grant.clone().unwrap();
-            grant.volume.id = VolumeId(number);
-            grant.attachment = AttachmentId { volume: VolumeId(number), number };
-            let attachment = Attachment::new(grant.attachment, HERE);
-            grant.attachments = Attachments::default().attaching(attachment).unwrap();
-            rig.neighbours.push(grant);
+            rig.add_neighbour(number);
             (rig.now, rig.revision) = (self.now, rig.revision + 1);
             rig.push_grants(rig.revision, rig.grant.clone());
             rig.open(ClientId(number), VolumeId(number), Origin::Local(GuestId(number)));

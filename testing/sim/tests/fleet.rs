@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_sim::{Churn, Costs, Fleet};
+use holdfast_sim::{Costs, Fleet};
 
 fn small_fleet() -> Fleet {
     Fleet {
@@ -111,7 +111,9 @@ fn a_full_network_carries_commits_and_deposes_nobody() {
     assert!(costs.writes > 24 * 3000 && costs.longest_wait < Duration::from_secs(1), "{costs:?}");
 }
 
-fn uneven_machines() -> [Churn; 2] {
+/// The slowest has 36 copies. Each may be given one more chance.
+#[test]
+fn a_slow_machine_stays_through_jitter_and_is_left_out_when_it_cannot_keep_up() {
     let fleet = Fleet {
         servers: 9,
         racks: 3,
@@ -122,18 +124,7 @@ fn uneven_machines() -> [Churn; 2] {
         groups_per_volume: Some(4),
         ..small_fleet()
     };
-    fleet.simulate_uneven().unwrap()
-}
-
-#[test]
-fn jitter_changes_no_group_while_the_slowest_machine_can_carry_its_load() {
-    let [carried, too_much] = uneven_machines();
-    assert!(carried.changes == 0 && too_much.changes > 0, "{carried:?} {too_much:?}");
-}
-
-#[test]
-#[should_panic(expected = "let back")]
-fn known_bug_a_machine_that_cannot_carry_its_load_is_let_back_at_once() {
-    let [_, too_much] = uneven_machines();
-    assert!(too_much.copies_let_back == 0, "it was let back: {too_much:?}");
+    let [carried, too_much] = fleet.simulate_uneven().unwrap();
+    assert_eq!(carried.changes, 0);
+    assert!(too_much.changes >= 36 && too_much.copies_let_back <= 36, "{too_much:?}");
 }

@@ -55,7 +55,7 @@ pub fn run(bytes: &[u8]) {
     }
 }
 
-fn in_memory(bytes: &[u8]) -> (File, PathBuf) {
+pub fn in_memory(bytes: &[u8]) -> (File, PathBuf) {
     let mut file = File::from(memfd_create("input", MemfdFlags::CLOEXEC).expect("a memfd"));
     file.write_all(bytes).expect("room for the input");
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());

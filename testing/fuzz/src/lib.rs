@@ -4,6 +4,7 @@
 //! makes checksums and signatures right by itself, since no fuzzer can guess them.
 
 mod backup;
+mod calls;
 mod catalog;
 mod cluster;
 mod config;
@@ -11,9 +12,13 @@ mod disk;
 mod edit;
 mod frames;
 mod gateway;
+mod image;
 mod nbd;
 #[cfg(test)]
 mod peers;
+mod records;
+mod stream;
+mod text;
 mod vhost;
 
 use std::alloc::System;
@@ -36,6 +41,11 @@ pub fn target(name: &str) -> Option<Target> {
         "config" => config::run,
         "catalog" => catalog::run,
         "backup" => backup::run,
+        "stream" => stream::run,
+        "image" => image::run,
+        "records" => records::run,
+        "calls" => calls::run,
+        "text" => text::run,
         _ => return None,
     })
 }

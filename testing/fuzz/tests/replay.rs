@@ -31,4 +31,6 @@ macro_rules! corpora {
     )*};
 }
 
-corpora!(nbd, vhost, frames, gateway, disk, config, catalog, backup);
+corpora!(
+    nbd, vhost, frames, gateway, disk, config, catalog, backup, stream, image, records, calls, text
+);

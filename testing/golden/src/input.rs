@@ -16,7 +16,9 @@ const LONGEST_FILL: u64 = 1 << 17;
 pub struct Input<'a> {
     bytes: &'a [u8],
     /// Numbers that could never be guessed, such as ids.
-    known: Vec<u64>,
+    pub known: Vec<u64>,
+    /// Likewise. If there are any, most text is one of them.
+    pub words: Vec<String>,
     elements_left: usize,
     /// Kept only if it is asked for.
     pub(crate) met: Option<BTreeSet<Met>>,
@@ -39,7 +41,7 @@ impl Met {
 
 impl<'a> Input<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, known: Vec::new(), elements_left: MOST_ELEMENTS, met: None }
+        Self { bytes, known: Vec::new(), words: Vec::new(), elements_left: MOST_ELEMENTS, met: None }
     }
 
     pub fn knowing(self, known: Vec<u64>) -> Self {
@@ -50,9 +52,13 @@ impl<'a> Input<'a> {
         T::deserialize(self).ok()
     }
 
+    pub fn is_used_up(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
     /// Values, until the bytes end.
     pub fn steps<T: DeserializeOwned>(mut self) -> impl Iterator<Item = T> {
-        let next = move || (!self.bytes.is_empty()).then(|| self.value());
+        let next = move || (!self.is_used_up()).then(|| self.value());
         std::iter::from_fn(next).take(MOST_STEPS).flatten()
     }
 
@@ -142,7 +148,10 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_str(&String::from_utf8_lossy(&self.string()))
+        match (!self.words.is_empty()).then(|| self.word(1) as usize) {
+            Some(code @ ..0xc0) => visitor.visit_str(&self.words[code % self.words.len()]),
+            _ => visitor.visit_str(&String::from_utf8_lossy(&self.string())),
+        }
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

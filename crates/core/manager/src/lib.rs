@@ -46,6 +46,9 @@ use holdfast_map::COPIES;
 pub use limps::WINDOW as LIMP_WINDOW;
 pub use manager::Manager;
 pub use mirror::FORMAT as MAP_FORMAT;
+/// For the fuzzer.
+#[doc(hidden)]
+pub use mirror::Record;
 pub use sizes::{UNITS, format_size};
 
 /// A name becomes part of a socket's path, which Linux limits to 107 bytes.

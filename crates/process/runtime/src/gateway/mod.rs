@@ -39,6 +39,9 @@ pub use self::notes::{NoteError, VERSION as NOTES_FORMAT};
 use self::remote::Knock;
 pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;
+/// For the fuzzer.
+#[doc(hidden)]
+pub use self::{ledger::Ledger, notes::recall as recall_notes};
 use crate::http_server::HttpServer;
 use crate::tls::Task;
 use crate::{ClusterFile, Reactor, Waiting, entropy, listen, metrics, now, workers};

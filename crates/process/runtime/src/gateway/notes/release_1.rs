@@ -39,7 +39,8 @@ pub fn parse(line: &str) -> Option<Note> {
     Some(Note {
         attachment: AttachmentId::any_of_release_1(VolumeId(volume.parse().ok()?)),
         guest: GuestId(guest.parse().ok()?),
-        name: Name::new(name),
+        // Any other would be rewritten as a line that the next start misreads, or cannot read.
+        name: Some(Name::new(name)).filter(|it| it.as_str() == name && !name.contains(' '))?,
         is_named: false,
         tenure: tenure.parse().ok()?,
         program: Program::Unseen,

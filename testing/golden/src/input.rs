@@ -41,7 +41,13 @@ impl Met {
 
 impl<'a> Input<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, known: Vec::new(), words: Vec::new(), elements_left: MOST_ELEMENTS, met: None }
+        Self {
+            bytes,
+            known: Vec::new(),
+            words: Vec::new(),
+            elements_left: MOST_ELEMENTS,
+            met: None,
+        }
     }
 
     pub fn knowing(self, known: Vec<u64>) -> Self {

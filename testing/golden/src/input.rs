@@ -12,6 +12,8 @@ const MOST_STEPS: usize = 200;
 /// In all the lists of one input, so that nested ones cannot multiply.
 const MOST_ELEMENTS: usize = 4096;
 const LONGEST_FILL: u64 = 1 << 17;
+/// So that a list of them stays near the size that an HTTP request can have.
+const LONGEST_WORD: u64 = 300;
 
 pub struct Input<'a> {
     bytes: &'a [u8],
@@ -109,10 +111,10 @@ impl<'a> Input<'a> {
     }
 
     /// Short ones are spelt out, and long ones repeat a byte.
-    fn string(&mut self) -> Vec<u8> {
+    fn string(&mut self, longest: u64) -> Vec<u8> {
         match self.number() {
             length @ ..256 => self.take(length as usize).to_vec(),
-            length => vec![self.word(1) as u8; length.min(LONGEST_FILL) as usize],
+            length => vec![self.word(1) as u8; length.min(longest) as usize],
         }
     }
 }
@@ -154,10 +156,12 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        match (!self.words.is_empty()).then(|| self.word(1) as usize) {
-            Some(code @ ..0xc0) => visitor.visit_str(&self.words[code % self.words.len()]),
-            _ => visitor.visit_str(&String::from_utf8_lossy(&self.string())),
-        }
+        let longest = match (!self.words.is_empty()).then(|| self.word(1) as usize) {
+            Some(code @ ..0xc0) => return visitor.visit_str(&self.words[code % self.words.len()]),
+            Some(_) => LONGEST_WORD,
+            None => LONGEST_FILL,
+        };
+        visitor.visit_str(&String::from_utf8_lossy(&self.string(longest)))
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -165,7 +169,7 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_byte_buf(self.string())
+        visitor.visit_byte_buf(self.string(LONGEST_FILL))
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

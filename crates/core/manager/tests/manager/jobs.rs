@@ -162,15 +162,18 @@ fn a_job_that_is_late_or_would_be_refused_disturbs_no_gateway() {
 }
 
 #[test]
-fn a_clone_is_attached_only_for_as_long_as_it_is_flattened() {
-    let mut world = world_with("image");
-    start(&mut world, 0, "a", 1);
-    run(&mut world, [take("image@gold"), clone("image@gold", "db")]);
-    let job = ask(&mut world, of_db(NewJob::Flatten { gateway: None }));
-    assert_eq!(job.waiting_for.unwrap(), "gateway a to copy its parents");
-    ask(&mut world, JobRequest::Cancel { id: job.id });
-    crash_managers(&mut world);
-    assert_eq!(show(&mut world).state, VolumeState::Detaching);
+fn a_clone_is_attached_only_for_as_long_as_it_is_flattened_unless_someone_wants_it() {
+    for is_wanted in [false, true] {
+        let mut world = world_with("image");
+        start(&mut world, 0, "a", 1);
+        run(&mut world, [take("image@gold"), clone("image@gold", "db")]);
+        let job = ask(&mut world, of_db(NewJob::Flatten { gateway: None }));
+        assert_eq!(job.waiting_for.unwrap(), "gateway a to copy its parents");
+        run(&mut world, is_wanted.then(|| attach("a", false)));
+        ask(&mut world, JobRequest::Cancel { id: job.id });
+        crash_managers(&mut world);
+        assert_eq!(show(&mut world).state == VolumeState::Detaching, !is_wanted);
+    }
 }
 
 #[test]

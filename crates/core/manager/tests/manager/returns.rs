@@ -19,7 +19,7 @@ const ACCEPT: RebuildMap = RebuildMap { accept_missing: true, ..APPLY };
 /// Of seven servers, so the others are a read quorum.
 const AWAY: u64 = 3;
 
-fn resize() -> Request {
+pub fn resize() -> Request {
     Request::Resize { name: "db".into(), size_bytes: 2 * SIZE }
 }
 
@@ -33,7 +33,7 @@ fn show(world: &mut World) -> VolumeInfo {
 
 /// Only groups that have two copies on the servers that are away have the `missed` changes. The map is
 /// rebuilt without them, and the other groups serve. Gives what the stalled groups have.
-fn rebuilt_without<const A: usize, const B: usize>(
+pub fn rebuilt_without<const A: usize, const B: usize>(
     found: [Request; A],
     missed: [Request; B],
 ) -> (World, Vec<(GroupId, Entry)>) {

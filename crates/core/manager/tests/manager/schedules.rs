@@ -2,6 +2,7 @@
 
 use holdfast_manager::api::*;
 
+use crate::returns::{rebuilt_without, resize};
 use crate::snapshots::{run, take, world_with};
 use crate::volumes::{attach, start};
 use crate::world::{World, assert_says};
@@ -76,6 +77,30 @@ fn a_manager_with_the_wrong_date_does_not_push_out_the_old_ones() {
     let before = snapshots(&mut world);
     pass(&mut world, 1..60, 1_000_000);
     assert!(before.len() == 2 && snapshots(&mut world).starts_with(&before));
+}
+
+#[test]
+fn a_shorter_period_takes_effect_at_once() {
+    let mut world = world_with("db");
+    pass(&mut world, 0..1, 0);
+    run(&mut world, [of_snapshots(every(7 * 86_400, 9))]);
+    pass(&mut world, 1..5, 0);
+    run(&mut world, [of_snapshots(every(60, 9))]);
+    pass(&mut world, 5..70, 0);
+    assert!(snapshots(&mut world).len() > 1);
+}
+
+#[test]
+fn a_volume_in_doubt_gets_them_again_once_the_missing_drives_are_given_up() {
+    let (mut world, _) = rebuilt_without([], [resize()]);
+    crate::old_maps::set_up(&mut world, |server| server > 0);
+    world.run(10);
+    crate::map_rebuild::rebuild(&mut world, 0, crate::map_rebuild::APPLY);
+    world.run(10);
+    run(&mut world, [of_snapshots(every(60, 9))]);
+    pass(&mut world, 0..130, 0);
+    println!("{:?} {:#?}", snapshots(&mut world), world.status(0).problems);
+    assert!(!snapshots(&mut world).is_empty());
 }
 
 #[test]

@@ -306,3 +306,17 @@ fn status_names_a_snapshot_that_stays_pending() {
     report(&mut world, &db, 1, Parents::Needed);
     assert_notes(&world.status(0), "Waiting for enough drives to save a change: volume db");
 }
+
+/// Writes go into that snapshot until every lane has heard of it, so some could land beyond its end.
+#[test]
+fn a_volume_does_not_grow_while_a_snapshot_across_disks_waits_for_its_instant() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "a", 1);
+    let attach_log = Request::Attach { name: "log".into(), how: Default::default() };
+    let (snapshot, with) = ("db@both".parse().unwrap(), vec!["log".into()]);
+    let both = Request::CreateJointSnapshot { snapshot, with, token: None, unix_time: 0 };
+    run(&mut world, [create("log", 1 << 20, 9), attach("a", false), attach_log, both]);
+    let grow = Request::Resize { name: "db".into(), size_bytes: 4 << 30 };
+    assert_eq!(world.call(0, grow.clone()).unwrap_err().kind, ErrorKind::Conflict);
+    run(&mut world, [delete("db@both"), grow]);
+}

@@ -58,6 +58,12 @@ fn every_manager_is_replaced_and_three_become_five_with_no_restart_elsewhere() -
         cluster.kill(&[member])?;
         cluster.start(&[member])?;
     }
+    // The managers have yet to read a file that drops one of them.
+    publish(&ClusterFile { managers: file.managers[..2].to_vec(), ..file.clone() }, "fewer.toml")?;
+    let mut wait = std::process::Command::new(&cluster.spec().program);
+    wait.arg("--cluster").arg(cluster.dir().join("fewer.toml"));
+    cluster.run("wait control-plane --timeout 60s")?;
+    refused(wait.args(["wait", "control-plane", "--timeout", "0s"]), "stop no other")?;
     for index in 0..5 {
         if index < 3 {
             cluster.stop(&[format!("manager{}", index + 1)])?;

@@ -121,6 +121,12 @@ fn everything_comes_back_after_all_of_etcd_and_every_process_is_lost() -> Result
     expect_blank_volume(&cluster)?;
     cluster.start(&["server3"])?;
     cluster.wait_healthy()?;
+
+    // The rebuilt map knows what the clone needs.
+    cluster.run("volume delete db --with-snapshots --purge --force")?;
+    let is_freed = || Ok((json(&cluster, "job list")? == serde_json::json!([])).then_some(()));
+    eventually("the parent's other layers to be freed", is_freed)?;
+    expect_at(&mut open(&cluster, "copy")?, 0, &second)?;
     cluster.finish()
 }
 

@@ -213,6 +213,12 @@ pub fn resize<'a>(view: View<'a>, name: &str, size_bytes: u64, token: Option<u64
             volume.spec.size_bytes
         )));
     }
+    // Writes go into that snapshot until its instant, and must not land beyond its end.
+    if volume.history.open_joint().is_some() {
+        return Err(ErrorKind::Conflict.because(format!(
+            "a snapshot of {name} with others is still pending; try again, or delete that"
+        )));
+    }
     if let Some(edit) = loss::bound_losses(view, &volume.spec)? {
         return Ok(Step::Edit(edit));
     }

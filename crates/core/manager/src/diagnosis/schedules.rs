@@ -24,7 +24,8 @@ pub fn examine(view: View, status: &mut Status) {
     if !snapshots.is_empty() {
         status.warn(
             format!("A scheduled snapshot is overdue for {}.", some("volume", &snapshots)),
-            "See whether one is pending in `holdfast snapshot list`, or the project has reached its quota.",
+            "See whether one is pending in `holdfast snapshot list`, or the project has reached its quota. \
+             After `map rebuild --accept-missing`, bring back or remove the drives that were missing.",
         );
     }
     if !backups.is_empty() {

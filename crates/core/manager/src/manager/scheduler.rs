@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{LayerId, Time, VolumeId};
+use holdfast_wire::catalog::Subject;
 
-use super::sweeper::is_settled;
 use crate::decide::schedules;
 use crate::fleet::View;
 use crate::mirror::{Edit, VolumeRecord};
@@ -22,8 +22,8 @@ const CHANGED_AT_ONCE: usize = 16;
 pub struct Scheduler {
     look_at: Time,
     next: Option<VolumeId>,
-    /// Each volume's latest scheduled snapshot, and until when it is too soon for another.
-    seen: BTreeMap<VolumeId, (Option<LayerId>, Time)>,
+    /// Each volume's latest scheduled snapshot, and when it appeared, if this manager saw that.
+    seen: BTreeMap<VolumeId, (Option<LayerId>, Option<Time>)>,
 }
 
 impl Scheduler {
@@ -49,15 +49,18 @@ impl Scheduler {
     fn plan_for(&mut self, view: View, volume: &VolumeRecord, may_take: bool) -> Option<Edit> {
         let schedule = volume.tenancy.schedules.snapshots?;
         let latest = schedules::taken(volume).next().map(|it| it.top());
-        let (known, rests_until) = self.seen.entry(volume.spec.id).or_insert((latest, view.now));
+        let (known, appeared) = self.seen.entry(volume.spec.id).or_insert((latest, None));
         if latest > *known {
-            let period = Duration::from_secs(schedule.every_seconds.get().into());
-            (*known, *rests_until) = (latest, view.now + period / 2);
+            (*known, *appeared) = (latest, Some(view.now));
         }
-        if volume.trashed.is_some() || !is_settled(view.map, volume) {
+        let is_changing = view.map.lock_on(Subject::Volume(volume.spec.id)).is_some();
+        // A record that a rebuild missed can come back only if the volume is unchanged.
+        let may_be_replaced = !volume.doubts.is_empty() && view.map.awaits_unsurveyed_drives();
+        if volume.trashed.is_some() || is_changing || may_be_replaced {
             return None;
         }
-        let may_take = may_take && view.now >= *rests_until;
+        let period = Duration::from_secs(schedule.every_seconds.get().into());
+        let may_take = may_take && appeared.is_none_or(|at| view.now - at >= period / 2);
         schedules::expire(view, volume, schedule)
             .or_else(|| may_take.then(|| schedules::take_if_due(view, volume, schedule))?)
     }

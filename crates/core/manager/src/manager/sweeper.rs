@@ -155,6 +155,6 @@ impl Sweeper {
 }
 
 /// Otherwise an undelete may be waiting to be saved, or lie on drives that a rebuild of the map did not read.
-pub fn is_settled(map: &Mirror, volume: &VolumeRecord) -> bool {
+fn is_settled(map: &Mirror, volume: &VolumeRecord) -> bool {
     map.lock_on(Subject::Volume(volume.spec.id)).is_none() && volume.doubts.is_empty()
 }

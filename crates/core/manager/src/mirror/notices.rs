@@ -85,8 +85,11 @@ impl Mirror {
 
     /// The highest id that a volume can have which only such drives know of.
     pub(super) fn last_unsurveyed_volume(&self) -> Option<VolumeId> {
-        let Notices { unsurveyed, removed, last_rebuilt_volume, .. } = &self.notices;
-        (!unsurveyed.is_subset(removed)).then_some(*last_rebuilt_volume)
+        self.awaits_unsurveyed_drives().then_some(self.notices.last_rebuilt_volume)
+    }
+
+    pub fn awaits_unsurveyed_drives(&self) -> bool {
+        !self.notices.unsurveyed.is_subset(&self.notices.removed)
     }
 
     pub fn is_in_maintenance(&self, drive: DriveId) -> bool {

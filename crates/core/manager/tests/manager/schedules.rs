@@ -2,6 +2,8 @@
 
 use holdfast_manager::api::*;
 
+use crate::map_rebuild::{APPLY, rebuild};
+use crate::old_maps::set_up;
 use crate::returns::{rebuilt_without, resize};
 use crate::snapshots::{run, take, world_with};
 use crate::volumes::{attach, start};
@@ -93,13 +95,18 @@ fn a_shorter_period_takes_effect_at_once() {
 #[test]
 fn a_volume_in_doubt_gets_them_again_once_the_missing_drives_are_given_up() {
     let (mut world, _) = rebuilt_without([], [resize()]);
-    crate::old_maps::set_up(&mut world, |server| server > 0);
+    set_up(&mut world, |server| server > 0);
     world.run(10);
-    crate::map_rebuild::rebuild(&mut world, 0, crate::map_rebuild::APPLY);
+    rebuild(&mut world, 0, APPLY);
     world.run(10);
     run(&mut world, [of_snapshots(every(60, 9))]);
     pass(&mut world, 0..130, 0);
-    println!("{:?} {:#?}", snapshots(&mut world), world.status(0).problems);
+    assert_eq!(snapshots(&mut world), []);
+    assert_says(&world.status(0), "remove the drives that were missing");
+    let name = world.servers[0].bays[0].drive.to_string();
+    let place = Place { kind: PlaceKind::Drive, name };
+    run(&mut world, [Request::Job(JobRequest::Remove { place })]);
+    pass(&mut world, 130..190, 0);
     assert!(!snapshots(&mut world).is_empty());
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Invariant: success means that the effect was seen, not only that it was asked for.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -190,10 +191,21 @@ impl Client {
         observe: impl FnMut(&Status),
     ) -> Result<Status, Error> {
         let complaint = "stop no other manager or etcd member: not every one is ready";
-        // Managers take a moment to read a new cluster file, and until then know nothing of an added one.
-        let is_whole =
-            |it: &Status| it.control_plane_whole && it.managers.len() >= self.managers.len();
-        self.wait_until(timeout, observe, is_whole, complaint)
+        // Managers take a moment to read a new cluster file, and until then speak of the old list.
+        let listed = BTreeSet::from_iter(self.managers.iter().map(ToString::to_string));
+        let known =
+            |it: &Status| BTreeSet::from_iter(it.managers.iter().map(|it| it.address.clone()));
+        let is_whole = |it: &Status| it.control_plane_whole && known(it) == listed;
+        let status = self.watch_status(timeout, observe, is_whole)?;
+        let why = match status.control_plane_whole {
+            true if is_whole(&status) => return Ok(status),
+            true => format!(
+                "\n  They list other managers ({:?}) than this machine's cluster file.",
+                known(&status)
+            ),
+            false => complaints(&status),
+        };
+        Err(ErrorKind::Unavailable.because(format!("{complaint} after {timeout:?}:{why}")))
     }
 
     /// Waits until each group either serves or is known to need an operator, or for `timeout`. Just

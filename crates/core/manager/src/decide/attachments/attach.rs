@@ -7,7 +7,7 @@ use holdfast_map::{Attachment, AttachmentId, Leaving, Phase, Refusal, Role};
 use super::{Outcome, change, parse_id, with};
 use crate::api::{Attach, Error, ErrorKind};
 use crate::decide::{Step, checks, layers, lookup};
-use crate::mirror::{Mirror, VolumeRecord};
+use crate::mirror::{Mirror, VolumeRecord, Work};
 
 /// As for a host's name, which is what some platforms give.
 const LONGEST_HOLDER: usize = 253;
@@ -112,6 +112,9 @@ fn offer<'a>(
     let first_serial = *serial.get_or_insert(before.serial);
     if before.leaving.is_some() {
         return Err(refusal(volume, Refusal::Leaving));
+    } else if map.errand_of(volume) == Some(&Work::Detach) {
+        // It was attached only to be flattened, and now it is wanted for longer.
+        return Ok(Step::Edit(layers::save(map, VolumeRecord { errand: None, ..volume.clone() })));
     }
     if let Some((_, known)) = before.at(new.gateway).filter(|it| it.0 != Role::Holder) {
         // Any client of one that has `from` passes for the guest, so it is only for a caller that says so.

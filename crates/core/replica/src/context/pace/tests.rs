@@ -46,6 +46,15 @@ fn beside_guests_a_fast_drive_has_one_piece_under_way_and_mostly_rests() {
 }
 
 #[test]
+fn a_merge_of_whole_objects_moves_about_36_mib_a_second_with_or_without_guests() {
+    for is_busy in [false, true] {
+        let (done, _) = run(Work::Merge, SMALL_PIECE.into(), is_busy, 100, 100);
+        let mib = done * usize::from(SMALL_PIECE) / 256;
+        assert!((34..40).contains(&mib), "{mib}");
+    }
+}
+
+#[test]
 fn a_drive_that_cannot_keep_the_rate_up_gets_no_long_queue() {
     let (_, most) = run(Work::Fetch, SMALL_PIECE.into(), true, 0, 1000);
     assert!(most <= 7, "{most}");

@@ -106,6 +106,19 @@ fn a_flattened_clone_outlives_its_parent() -> Result<()> {
 }
 
 #[test]
+fn a_flatten_command_that_is_given_no_time_still_ends() -> Result<()> {
+    let (cluster, _) = with_image()?;
+    cluster.run("volume clone base@gold copy")?;
+    cluster.run("volume attach copy")?;
+    let mut hasty = cluster.command("volume flatten copy --timeout 0s").spawn()?;
+    let ended = eventually("the command to end", || Ok(hasty.try_wait()?));
+    hasty.kill()?;
+    hasty.wait()?;
+    ended?;
+    cluster.finish()
+}
+
+#[test]
 fn flattening_goes_on_after_everything_loses_power() -> Result<()> {
     let (mut cluster, mut data) = with_image()?;
     cluster.run("volume clone base@gold copy")?;

@@ -137,7 +137,9 @@ impl Client {
         let job = same.begin_job(name, &NewJob::Flatten { gateway: self.gateway.clone() })?;
         let mut volume = same.show(name)?;
         while volume.flattening {
-            volume = same.watch(volume, timeout, |now| !now.flattening)?;
+            // With no time at all it would never look again.
+            let patience = timeout.max(Duration::from_secs(1));
+            volume = same.watch(volume, patience, |now| !now.flattening)?;
             if volume.flattening && volume.state != VolumeState::Serving {
                 return Err(ErrorKind::Unavailable.because(format!(
                     "{name} is not being served, and its flattening will go on when it is; see \

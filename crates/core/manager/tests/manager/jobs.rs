@@ -183,6 +183,8 @@ fn a_removal_goes_on_by_itself_unless_it_is_cancelled() {
     let [spared, doomed] = [0, 1].map(|it| Place { kind: PlaceKind::Drive, name: drive(it) });
     let first = ask(&mut world, JobRequest::Remove { place: spared.clone() });
     ask(&mut world, JobRequest::Cancel { id: first.id.clone() });
+    let misspelt = Request::Job(JobRequest::Cancel { id: "remove:server:sever4".into() });
+    assert_eq!(refusal(&mut world, misspelt), ErrorKind::NotFound);
     run(&mut world, [Request::Drain { place: spared }]);
     let second = ask(&mut world, JobRequest::Remove { place: doomed });
     assert!(kinds(&mut world).contains(&second.kind));

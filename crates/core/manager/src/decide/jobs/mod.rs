@@ -98,6 +98,10 @@ fn advance(view: View, id: &JobId, entropy: u64) -> Result<Step<()>, Error> {
 fn cancel(view: View, id: &JobId) -> Result<Step<()>, Error> {
     let map = view.map;
     let refuse = |why| Err(ErrorKind::Conflict.because(format!("{id} cannot be cancelled: {why}")));
+    // A misspelt name must not pass for a job that has been stopped.
+    if let JobId::Drain(scope) | JobId::Remove(scope) = id {
+        notices::find(view, &scope.place())?;
+    }
     if describe(view, id).state != JobState::Running {
         return Ok(Step::Done(()));
     }

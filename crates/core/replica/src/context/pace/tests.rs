@@ -48,8 +48,8 @@ fn beside_guests_a_fast_drive_has_one_piece_under_way_and_mostly_rests() {
 #[test]
 fn a_merge_of_whole_objects_moves_about_36_mib_a_second_with_or_without_guests() {
     for is_busy in [false, true] {
-        let (done, _) = run(Work::Merge, SMALL_PIECE.into(), is_busy, 100, 100);
-        let mib = done * usize::from(SMALL_PIECE) / 256;
+        let (done, _) = run(Work::Merge, BATCH_BLOCKS.into(), is_busy, 100, 100);
+        let mib = done * usize::from(BATCH_BLOCKS) / 256;
         assert!((34..40).contains(&mib), "{mib}");
     }
 }

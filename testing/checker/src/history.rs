@@ -71,6 +71,8 @@ pub(crate) enum Outcome {
     Failed(Moment),
     Succeeded(Moment),
     Returned(Moment, SmallVec<[Run; 1]>),
+    /// Its connection was lost, and it was sent again as a new request.
+    Repeated,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ impl Op {
     pub fn success(&self) -> Option<Moment> {
         match self.outcome {
             Outcome::Succeeded(at) | Outcome::Returned(at, _) => Some(at),
-            Outcome::Unanswered | Outcome::Failed(_) => None,
+            Outcome::Unanswered | Outcome::Repeated | Outcome::Failed(_) => None,
         }
     }
 
@@ -245,7 +247,9 @@ impl History {
         assert!(op.answer().is_none(), "only an unanswered request is resent");
         let is_same_guest = self.guest(op) == self.connections[connection.0 as usize].guest;
         if !op.request.modifies() || !is_same_guest {
-            return self.send(now, connection, op.request);
+            let request = op.request;
+            self.ops[id.0 as usize].outcome = Outcome::Repeated;
+            return self.send(now, connection, request);
         }
         let at = self.moment(now);
         self.ops[id.0 as usize].resent.push((at, connection));
@@ -396,7 +400,7 @@ impl History {
             return format!("the {} that the volume inherited from its snapshot", op.request);
         }
         let outcome = match op.outcome {
-            Outcome::Unanswered => "never answered".to_owned(),
+            Outcome::Unanswered | Outcome::Repeated => "never answered".to_owned(),
             Outcome::Failed(at) => format!("failed at {:.6?}", at.time()),
             Outcome::Succeeded(at) | Outcome::Returned(at, _) => {
                 format!("succeeded at {:.6?}", at.time())

@@ -68,6 +68,10 @@ pub struct Counts {
     pub flushes: u64,
     pub failed: u64,
     pub unanswered: u64,
+    /// Those of the unanswered that were sent again as new requests, after a lost connection.
+    pub repeated: u64,
+    /// Those of the rest whose guests died.
+    pub orphaned: u64,
     pub guest_deaths: u64,
     /// Writes and flushes that were sent while too few copies were reachable.
     pub sent_during_outages: u64,
@@ -104,6 +108,8 @@ impl Verdict {
         ours.flushes += theirs.flushes;
         ours.failed += theirs.failed;
         ours.unanswered += theirs.unanswered;
+        ours.repeated += theirs.repeated;
+        ours.orphaned += theirs.orphaned;
         ours.guest_deaths += theirs.guest_deaths;
         ours.sent_during_outages += theirs.sent_during_outages;
         ours.snapshots += theirs.snapshots;
@@ -130,9 +136,15 @@ impl fmt::Display for Verdict {
         for violation in &self.examples {
             writeln!(f, "{violation}\n")?;
         }
-        let Counts { reads, writes, flushes, failed, unanswered, .. } = self.counts;
+        let Counts { reads, writes, flushes, failed, unanswered, repeated, orphaned, .. } =
+            self.counts;
+        let waiting = unanswered - repeated - orphaned;
         write!(f, "{reads} reads, {writes} writes and {flushes} flushes succeeded; ")?;
-        write!(f, "{failed} requests failed and {unanswered} were never answered")?;
+        write!(f, "{failed} requests failed and {waiting} were never answered")?;
+        if waiting < unanswered {
+            write!(f, "\nBesides, {repeated} lost their connections and were sent again, ")?;
+            write!(f, "and {orphaned} died with their guests")?;
+        }
         if let Counts { snapshots: snapshots @ 1.., snapshot_reads, snapshot_comparisons, .. } =
             self.counts
         {

@@ -358,3 +358,23 @@ fn a_resent_write_takes_effect_only_once() {
         s.expect(if was_seen_before { &[FreshReads] } else { &[] });
     }
 }
+
+#[test]
+fn only_a_request_that_its_guest_still_awaits_is_called_never_answered() {
+    let mut s = Script::new();
+    s.start_write();
+    s.reboot();
+    let flushes = [(); 2].map(|()| s.send(Request::Flush));
+    s.reconnect();
+    for flush in flushes {
+        let again = s.history.resend(s.now, s.connection, flush);
+        s.history.succeeded(s.now, again);
+    }
+    for _ in 0..3 {
+        s.start_write();
+    }
+    let said = judge(&s.history, &Limits::default()).to_string();
+    for count in [" 3 were never answered", " 2 lost their connections", " 1 died with"] {
+        assert!(said.contains(count), "{said}");
+    }
+}

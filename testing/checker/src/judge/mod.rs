@@ -68,12 +68,15 @@ pub fn judge(history: &History, limits: &Limits) -> Verdict {
     counts.guest_deaths = history.guest_deaths.len() as u64;
     for op in &history.ops[history.inherited.len()..] {
         *match (&op.outcome, op.request) {
-            (Outcome::Unanswered, _) => &mut counts.unanswered,
+            (Outcome::Unanswered | Outcome::Repeated, _) => &mut counts.unanswered,
             (Outcome::Failed(_), _) => &mut counts.failed,
             (_, Request::Read(_)) => &mut counts.reads,
             (_, Request::Flush) => &mut counts.flushes,
             _ => &mut counts.writes,
         } += 1;
+        let has_died = u64::from(history.guest(op)) < counts.guest_deaths;
+        counts.repeated += u64::from(matches!(op.outcome, Outcome::Repeated));
+        counts.orphaned += u64::from(matches!(op.outcome, Outcome::Unanswered) && has_died);
     }
     contents::judge(history, &mut verdict);
     let flushes = flushes::Flushes::new(history);

@@ -4,7 +4,7 @@
 
 use clap::{Args, ValueEnum, value_parser};
 use holdfast::listing::print_json;
-use holdfast_campaign::guests::{self, Cut, Frontend, Plan};
+use holdfast_campaign::guests::{self, Cut, Database, Frontend, Image, Plan};
 
 use crate::guest_options::GuestOptions;
 
@@ -19,6 +19,11 @@ pub struct Guests {
     /// Have QEMU encrypt the volume, and search the drives for its plain text.
     #[arg(long, conflicts_with = "vhost_user")]
     encrypted: bool,
+    /// Run sysbench on MariaDB, instead of pgbench on PostgreSQL.
+    // Tests direct I/O and a log that is written in place. It is off since its guest is a further
+    // download and build. Turn it on before a release. See journal/mariadb.md.
+    #[arg(long)]
+    mariadb: bool,
     #[command(flatten)]
     options: GuestOptions,
 }
@@ -43,8 +48,9 @@ impl Guests {
             Kind::Storage => Cut::Storage,
             Kind::Everything => Cut::Everything,
         });
+        let database = if self.mariadb { &Database::MARIADB } else { &Database::POSTGRESQL };
         let report = guests::run(&Plan {
-            image: self.options.image()?,
+            image: Image::having(database, &crate::product()?)?,
             spec: self.options.spec()?,
             frontend: if self.encrypted { Frontend::Encrypted } else { self.options.frontend() },
             seed: self.options.seed,

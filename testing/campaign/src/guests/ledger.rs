@@ -1,4 +1,4 @@
-//! What PostgreSQL confirmed, as recorded outside the guest.
+//! What the database confirmed, as recorded outside the guest.
 //!
 //! Invariant: the ledger may lack a transaction that was confirmed as the guest died, but never
 //! holds one that was not confirmed.
@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 
-/// For each run of pgbench and each client, the number of its last confirmed transaction.
+/// For each run and each client, the number of its last confirmed transaction.
 #[derive(Default)]
 pub struct Ledger(BTreeMap<(u64, u64), u64>);
 
 impl Ledger {
-    /// Reads `run N` lines, each followed by pgbench's log: a client, a number and four more fields.
+    /// Reads `run N` lines, each followed by a log like pgbench's: a client, a number and four more fields.
     pub fn parse(text: &str) -> Result<Self> {
         let (mut ledger, mut run) = (Self::default(), None);
         for line in text.lines() {

@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tempfile::TempDir;
 
-use super::Monitor;
+use super::{Database, Monitor};
 use crate::shell::Running;
 use crate::{Cluster, eventually};
 
@@ -25,23 +25,32 @@ const QEMU_LOG: &str = "logs/qemu.log";
 
 /// The folder that `scripts/build-guest` fills.
 #[derive(Clone, Debug)]
-pub struct Image(PathBuf);
+pub struct Image {
+    folder: PathBuf,
+    pub(super) database: &'static Database,
+}
 
 impl Image {
     /// Looks in the target folder that `program` was built in.
     pub fn beside(program: &Path) -> Result<Self> {
-        let mut folders = program.ancestors().map(|folder| folder.join("guest"));
+        Self::having(&Database::POSTGRESQL, program)
+    }
+
+    /// The same, with any database.
+    pub fn having(database: &'static Database, program: &Path) -> Result<Self> {
+        let mut folders = program.ancestors().map(|folder| folder.join(database.folder));
         let found = folders.find(|folder| folder.join("stamp").exists());
-        found.map(Self).context("there is no guest to boot; scripts/setup builds one")
+        let advice = || format!("there is no guest to boot; {} builds one", database.builder);
+        Ok(Self { folder: found.with_context(advice)?, database })
     }
 
     pub fn kernel_and_initramfs(&self) -> [PathBuf; 2] {
-        ["vmlinuz", "initramfs"].map(|name| self.0.join(name))
+        ["vmlinuz", "initramfs"].map(|name| self.folder.join(name))
     }
 
     /// A raw disk that boots by itself, and then says that it is ready on its first serial port.
     pub fn bootable_disk(&self) -> PathBuf {
-        self.0.join("boot.img")
+        self.folder.join("boot.img")
     }
 }
 

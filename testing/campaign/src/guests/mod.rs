@@ -1,8 +1,9 @@
-//! PostgreSQL in a real virtual machine, through power cuts.
+//! A database in a real virtual machine, through power cuts.
 //!
 //! Invariant: after every cut the database is recovered from the volume alone, with nothing left in
 //! the guest's memory, and is compared with a ledger that never was on the volume.
 
+mod database;
 mod ledger;
 mod machine;
 pub mod migrations;
@@ -20,6 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
 
+pub use self::database::Database;
 use self::ledger::Ledger;
 pub use self::machine::{Image, Machine};
 pub use self::monitor::Monitor;
@@ -31,8 +33,6 @@ const FLUSH_TIME: &str = "40ms";
 /// So before some cuts the drives also fall this far behind.
 const LAG: Duration = Duration::from_millis(400);
 const CLIENTS: u64 = 4;
-/// From the database's pages, its configuration and its file system.
-const PLAIN_TEXTS: [&str; 3] = ["pgbench_accounts", "shared_buffers", "PG_VERSION"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -139,7 +139,8 @@ pub fn run(plan: &Plan) -> Result<Report> {
     plan.frontend.volume(&cluster, VOLUME, "256M")?;
     let machine = boot(plan, &cluster)?;
     let mut trial = Trial { machine, cluster, plan, rng, started };
-    trial.say("Linux has booted. Making ext4 and a PostgreSQL database on the volume");
+    let Database { name, plain_texts, .. } = plan.image.database;
+    trial.say(&format!("Linux has booted. Making ext4 and a {name} database on the volume"));
     trial.machine.run("create_database")?;
 
     let mut report = Report { cuts: BTreeMap::new(), confirmed: 0 };
@@ -151,7 +152,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     }
     drop(trial.machine);
     // On a plain volume, finding them shows that the search works.
-    for text in PLAIN_TEXTS {
+    for text in plain_texts {
         let is_there = drives_hold(&trial.cluster, text)?;
         ensure!(
             is_there != (plan.frontend == Frontend::Encrypted),
@@ -186,6 +187,7 @@ struct Trial<'a> {
 impl Trial<'_> {
     /// Gives the number of transactions confirmed so far, all of which are present.
     fn round(&mut self, round: u32, cut: Cut) -> Result<u64> {
+        let Database { clients, checker, .. } = self.plan.image.database;
         self.machine.run(&format!("start_load {round} {CLIENTS} {}", self.rng.random::<u32>()))?;
         self.await_commits(10 * CLIENTS)?;
         thread::sleep(Duration::from_millis(self.rng.random_range(0..3000)));
@@ -193,7 +195,7 @@ impl Trial<'_> {
             self.set_drives(Faults::slow(LAG))?;
             self.await_commits(2 * CLIENTS)?;
         }
-        self.say(&format!("Cut {round}, during pgbench: {cut}"));
+        self.say(&format!("Cut {round}, during {clients}: {cut}"));
         self.strike(cut)?;
         self.set_drives(Faults::default())?;
         if cut == Cut::Everything {
@@ -210,7 +212,7 @@ impl Trial<'_> {
             self.cluster.start(&self.cluster.out_of_action())?;
             self.await_commits(10 * CLIENTS)?;
             self.machine.run("check_undisturbed; crash_database")?;
-            self.say("The cluster is back, and pgbench carried on with no error");
+            self.say(&format!("The cluster is back, and {clients} carried on with no error"));
         }
         self.machine.run("recover_database")?;
         let ledger = self.ledger()?;
@@ -219,7 +221,7 @@ impl Trial<'_> {
         self.cluster.wait_healthy()?;
         let confirmed = ledger.confirmed();
         self.say(&format!(
-            "All {confirmed} confirmed transactions are present; e2fsck and pg_amcheck are clean"
+            "All {confirmed} confirmed transactions are present; e2fsck and {checker} are clean"
         ));
         Ok(confirmed)
     }
@@ -244,7 +246,7 @@ impl Trial<'_> {
     /// One for each client can have been under way already, so ask for more than that.
     fn await_commits(&mut self, count: u64) -> Result<()> {
         let wanted = self.ledger()?.confirmed() + count;
-        let waited = eventually("PostgreSQL to commit", || {
+        let waited = eventually("the database to commit", || {
             Ok((self.ledger()?.confirmed() >= wanted).then_some(()))
         });
         waited.or_else(|error| self.machine.run("check_undisturbed").and(Err(error)))

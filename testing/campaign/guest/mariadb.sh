@@ -1,3 +1,4 @@
+# shellcheck shell=busybox
 # MariaDB's InnoDB under sysbench, for database.sh.
 export ENGINE=mariadbd BALANCES='SELECT sum(balance) FROM accounts'
 

@@ -1,3 +1,4 @@
+# shellcheck shell=busybox
 # PostgreSQL under pgbench, for database.sh.
 export PGDATA=/mnt/db PGHOST=/tmp PGUSER=postgres PGDATABASE=postgres TZ=UTC
 export ENGINE=postgres BALANCES='SELECT sum(abalance) FROM pgbench_accounts'

@@ -34,7 +34,7 @@ enum Experiment {
     Campaign(campaign::Campaign),
     /// Cut a throwaway cluster's power in a flush storm, in compaction or in a rebuild.
     Disaster(disaster::Disaster),
-    /// Cut a throwaway cluster's power under PostgreSQL in a real virtual machine.
+    /// Cut a throwaway cluster's power under a database in a real virtual machine.
     Guests(guests::Guests),
     /// Migrate a real virtual machine back and forth on a throwaway cluster, while things fail.
     Migrations(migrations::Migrations),

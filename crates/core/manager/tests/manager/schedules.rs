@@ -2,6 +2,9 @@
 
 use holdfast_manager::api::*;
 
+use crate::map_rebuild::{APPLY, rebuild};
+use crate::old_maps::set_up;
+use crate::returns::{rebuilt_without, resize};
 use crate::snapshots::{run, take, world_with};
 use crate::volumes::{attach, start};
 use crate::world::{World, assert_says};
@@ -76,6 +79,35 @@ fn a_manager_with_the_wrong_date_does_not_push_out_the_old_ones() {
     let before = snapshots(&mut world);
     pass(&mut world, 1..60, 1_000_000);
     assert!(before.len() == 2 && snapshots(&mut world).starts_with(&before));
+}
+
+#[test]
+fn a_shorter_period_takes_effect_at_once() {
+    let mut world = world_with("db");
+    pass(&mut world, 0..1, 0);
+    run(&mut world, [of_snapshots(every(7 * 86_400, 9))]);
+    pass(&mut world, 1..5, 0);
+    run(&mut world, [of_snapshots(every(60, 9))]);
+    pass(&mut world, 5..70, 0);
+    assert!(snapshots(&mut world).len() > 1);
+}
+
+#[test]
+fn a_volume_in_doubt_gets_them_again_once_the_missing_drives_are_given_up() {
+    let (mut world, _) = rebuilt_without([], [resize()]);
+    set_up(&mut world, |server| server > 0);
+    world.run(10);
+    rebuild(&mut world, 0, APPLY);
+    world.run(10);
+    run(&mut world, [of_snapshots(every(60, 9))]);
+    pass(&mut world, 0..130, 0);
+    assert_eq!(snapshots(&mut world), []);
+    assert_says(&world.status(0), "remove the drives that were missing");
+    let name = world.servers[0].bays[0].drive.to_string();
+    let place = Place { kind: PlaceKind::Drive, name };
+    run(&mut world, [Request::Job(JobRequest::Remove { place })]);
+    pass(&mut world, 130..190, 0);
+    assert!(!snapshots(&mut world).is_empty());
 }
 
 #[test]

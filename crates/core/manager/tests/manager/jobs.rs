@@ -162,15 +162,18 @@ fn a_job_that_is_late_or_would_be_refused_disturbs_no_gateway() {
 }
 
 #[test]
-fn a_clone_is_attached_only_for_as_long_as_it_is_flattened() {
-    let mut world = world_with("image");
-    start(&mut world, 0, "a", 1);
-    run(&mut world, [take("image@gold"), clone("image@gold", "db")]);
-    let job = ask(&mut world, of_db(NewJob::Flatten { gateway: None }));
-    assert_eq!(job.waiting_for.unwrap(), "gateway a to copy its parents");
-    ask(&mut world, JobRequest::Cancel { id: job.id });
-    crash_managers(&mut world);
-    assert_eq!(show(&mut world).state, VolumeState::Detaching);
+fn a_clone_is_attached_only_for_as_long_as_it_is_flattened_unless_someone_wants_it() {
+    for is_wanted in [false, true] {
+        let mut world = world_with("image");
+        start(&mut world, 0, "a", 1);
+        run(&mut world, [take("image@gold"), clone("image@gold", "db")]);
+        let job = ask(&mut world, of_db(NewJob::Flatten { gateway: None }));
+        assert_eq!(job.waiting_for.unwrap(), "gateway a to copy its parents");
+        run(&mut world, is_wanted.then(|| attach("a", false)));
+        ask(&mut world, JobRequest::Cancel { id: job.id });
+        crash_managers(&mut world);
+        assert_eq!(show(&mut world).state == VolumeState::Detaching, !is_wanted);
+    }
 }
 
 #[test]
@@ -180,6 +183,8 @@ fn a_removal_goes_on_by_itself_unless_it_is_cancelled() {
     let [spared, doomed] = [0, 1].map(|it| Place { kind: PlaceKind::Drive, name: drive(it) });
     let first = ask(&mut world, JobRequest::Remove { place: spared.clone() });
     ask(&mut world, JobRequest::Cancel { id: first.id.clone() });
+    let misspelt = Request::Job(JobRequest::Cancel { id: "remove:server:sever4".into() });
+    assert_eq!(refusal(&mut world, misspelt), ErrorKind::NotFound);
     run(&mut world, [Request::Drain { place: spared }]);
     let second = ask(&mut world, JobRequest::Remove { place: doomed });
     assert!(kinds(&mut world).contains(&second.kind));

@@ -23,8 +23,3 @@ const MESSAGE_COST: u32 = 3;
 pub const fn cost_of(blocks: u32) -> u32 {
     MESSAGE_COST + blocks
 }
-
-pub fn on(bit: u32) -> bool {
-    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("HF_TRY").map_or(0, |it| it.parse().unwrap()));
-    *BITS & bit != 0
-}

@@ -37,7 +37,6 @@ mod sealed;
 mod silences;
 mod stream;
 mod timers;
-mod trace;
 mod volume;
 
 pub use config::{Config, Fairness, Limits, Timing};

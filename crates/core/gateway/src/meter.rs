@@ -173,7 +173,6 @@ impl Meter {
         let sent = (answered == now && stamp.kind != Kind::Flush).then_some(sent);
         let unread = Duration::from_micros(stamp.unread_micros.into());
         let wait = Wait { unread, arrived: stamp.arrived, sent, answered: now };
-        crate::trace::put(format_args!("A {} {} {} {} {} {}", now.0 / 1000, stamp.volume.0, stamp.kind as u8, stamp.bytes, stamp.arrived.0 / 1000, sent.map_or(0, |it| it.0 / 1000)));
         let counts = &mut gauge.window;
         match stamp.kind {
             _ if !succeeded => {

@@ -233,11 +233,7 @@ impl Scheduler {
         Conditions {
             leeway: self.rules.leeway * self.slowness(direction),
             busy_leeway: self.rules.leeway * self.present_slowness(direction),
-            is_congested: link.is_some_and(|it| {
-                let gate = &it.gates[Tier::Awaited as usize][direction as usize];
-                let is_short = !gate.line.is_empty() || self.overloads[direction as usize].is_held(now);
-                it.paths[direction as usize].is_congested(now) && (is_short || !holdfast_share::on(256))
-            }),
+            is_congested: link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
             is_committing: false,
             unsaved: 0,
         }
@@ -281,7 +277,6 @@ impl Scheduler {
         for id in needed() {
             let gate = self.gate(id);
             if gate.window.opens_at() > now || !(call.is_some() || gate.line.is_empty()) {
-                crate::trace::put(format_args!("R {} {} {}{} {} {}", now.0 / 1000, volume.0, match id.0 { Place::Link(_, Tier::Prompt) => "p", Place::Link(_, Tier::Awaited) => "a", Place::Link(..) => "k", Place::Busy => "Y", Place::Bulk => "K" }, direction as u8, gate.window.size(), cost));
                 gate.line.join(volume, sender, since);
                 self.contended.insert(id);
                 return None;
@@ -311,11 +306,9 @@ impl Scheduler {
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
         let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
-        let writes = &self.links[&ticket.shard].paths[Direction::Write as usize];
-        let beside_commits = (holdfast_share::on(512) && ticket.class >= Class::Bulk && is_crowded && writes.is_congested(now) && (holdfast_share::on(1024) || self.overloads[1].is_held(now))).then(|| writes.distance() + writes.allowed_queue(now, self.overloads[1].is_held(now)) / 2);
         let overload = &mut self.overloads[ticket.direction as usize];
-        let path = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths
-            [ticket.direction as usize];
+        let paths = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths;
+        let path = &mut paths[ticket.direction as usize];
         path.note_answer(now, took, overload.is_held(now));
         if Tier::of(ticket.class) == Tier::Awaited {
             overload.note_answer(
@@ -335,7 +328,14 @@ impl Scheduler {
             _ => (allowed, 0.25),
         };
         let least = requests * cost_of(1) as f32;
-        let terms = Terms { allowed: beside_commits.unwrap_or(Duration::MAX).min(path.distance() + queue), least, most: f32::MAX };
+        let mut allowed = path.distance() + queue;
+        // Scans that are a lane's only reads take their own queue for distance. Its commits know better.
+        let writes = &paths[Direction::Write as usize];
+        if ticket.class >= Class::Bulk && is_crowded && writes.is_congested(now) {
+            let is_held = self.overloads[Direction::Write as usize].is_held(now);
+            allowed = allowed.min(writes.distance() + writes.allowed_queue(now, is_held) / 2);
+        }
+        let terms = Terms { allowed, least, most: f32::MAX };
         self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
     }
 
@@ -388,7 +388,6 @@ impl Scheduler {
             Place::Busy => {
                 BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction)
             }
-            _ if holdfast_share::on(32) => shards.min(1.0) * self.slowness(direction).min(MOST_SLOWNESS) * (self.slowness(Direction::Write) / self.present_slowness(Direction::Write)).powi(2).max(0.125),
             _ => shards.min(1.0) * self.slowness(direction).min(MOST_SLOWNESS),
         };
         let allowed = self.usual(direction) * 9 / 8;

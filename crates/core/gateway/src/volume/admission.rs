@@ -112,15 +112,13 @@ impl Volume {
         let blocks = (bytes.end - bytes.start).div_ceil(BLOCK_BYTES as u64) as u32;
         let weight = (kind, flow::cost(blocks, moves_data));
         let class = self.outstanding.requests.classify(cx.now, request, weight, conditions);
-        crate::trace::put(format_args!("J {} {} {} {} {} {}", cx.now.0 / 1000, id.0, kind as u8, match class { Class::Prompt{..} => "P", Class::Light => "L", Class::Busy => "Y", _ => "K" }, blocks, cx.config.id.index));
         self.urgency.note(cx.now, class);
         if !class.is_heavy() {
             let is_log = kind == Kind::Appends && self.appends.is_steady();
             cx.scheduler.note_light(cx.now, if is_log { ANY_LOG } else { id });
         }
         if class < Class::Bulk {
-            let most = if holdfast_share::on(1) { Some(32) } else if holdfast_share::on(2) { Some(16) } else { None };
-            return Treatment { class, piece_blocks: most.filter(|_| moves_data && !kind.is_read() && blocks > 64), makes_way: false };
+            return Treatment { class, piece_blocks: None, makes_way: false };
         }
         let piece_blocks =
             moves_data.then(|| cx.scheduler.piece_blocks(cx.now, (id, shard), direction));

@@ -150,35 +150,6 @@ fn in_an_overload_those_that_did_not_surge_go_on_as_before() {
 }
 
 #[test]
-fn a_rate_that_was_carried_beside_a_short_queue_is_kept_in_an_overload() {
-  for case in 0..4 {
-    let mut town = Town::new(4, THIN);
-    town.add(4, 0..4, commits(50));
-    town.run(1000);
-    match case { 0 => town.physics.round_trip = micros(4000), 1 => town.add(4, 0..4, LOAD), 2 => town.add(4, 0..4, SCAN), _ => town.add(40, 0..4, commits(280)) }
-    town.run(1000);
-    town.add(12, 0..4, commits(78));
-    let got = town.run(3000);
-    let n = got.len();
-    println!("{case} before {:?} {}", p99(&got[n-12..]), share(&got[n-12..]));
-    town.add(40, 0..4, commits(280));
-    let got = town.run(10_000);
-    println!("{case} {:?} {} all {} old {:?}", p99(&got[n-12..n]), share(&got[n-12..n]), share(&got), p99(&got[..4]));
-  }
-}
-
-#[test]
-fn a_rate_that_was_x() {
-    for (n, blocks) in [(24, 128), (24, 250), (2, 128), (2, 250)] {
-        let (mut town, _) = town(1, QUICK);
-        town.add(n, 0..1, Job { op: Op::Append, blocks, depth: 1, ..SCAN });
-        town.run(200);
-        let got = town.run(400);
-        println!("x {n} {blocks} {:?} {}", p99(&got[..4]), share(&got[4..]));
-    }
-}
-
-#[test]
 fn a_network_that_shrinks_below_what_was_earned_gets_no_long_queue() {
     let mut town = Town::new(4, Physics { unit: micros(25), ..THIN });
     town.add(16, 0..4, commits(400));
@@ -312,4 +283,28 @@ fn known_bug_steady_volumes_wait_as_an_overload_begins() {
     town.add(40, 0..4, commits(280));
     let wait = p99(&town.run(1000)[..16]);
     assert!(wait < micros(50_000), "{wait:?} as the surge began");
+}
+
+/// What twelve volumes get that start on a full network. They ask for 37% of it.
+fn latecomers(crowd: usize, job: Job) -> Vec<Outcome> {
+    let mut town = Town::new(4, THIN);
+    town.add(4, 0..4, commits(50));
+    town.run(1000);
+    town.add(crowd, 0..4, job);
+    town.run(1000);
+    town.add(12, 0..4, commits(78));
+    town.run(3000).split_off(4 + crowd)
+}
+
+#[test]
+fn scans_yield_to_volumes_that_have_earned_no_rate() {
+    let share = share(&latecomers(4, SCAN));
+    assert!(share > 0.35, "{share}");
+}
+
+#[test]
+#[should_panic = "with no rate earned"]
+fn known_bug_volumes_that_start_in_an_overload_fall_behind() {
+    let wait = p99(&latecomers(40, commits(280)));
+    assert!(wait < micros(200_000), "{wait:?} with no rate earned");
 }

@@ -32,7 +32,7 @@ const SLACK: Duration = Duration::from_micros(500);
 /// Work that has taken this long may never end, and holds up no other.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
 const BUSY_FOR: Duration = Duration::from_millis(100);
-/// Between the groups of a busy drive that take a copy back. None waits longer than the most.
+/// A busy drive's groups take copies back this far apart, as long as none waits longer than the most.
 const BETWEEN_RETURNS: Duration = Duration::from_millis(100);
 const MOST_WAIT_TO_RETURN: Duration = Duration::from_secs(3);
 
@@ -139,7 +139,7 @@ impl Default for Pace {
         // A merge runs on three servers, and its leader cannot see the others' guests.
         let for_merges = Gate { busy_until: Time(u64::MAX), ..gate(MERGE_RATE) };
         Self {
-            gates: [Gate { busy_until: Time(if holdfast_share::on(64) { u64::MAX } else { 0 }), ..gate(FETCH_RATE) }, for_merges, gate(SCRUB_RATE)],
+            gates: [gate(FETCH_RATE), for_merges, gate(SCRUB_RATE)],
             pulls: Slots::default(),
             merges: Slots::default(),
             lacking: MAX_WRITE_BLOCKS,
@@ -152,7 +152,7 @@ impl Default for Pace {
 impl Pace {
     pub fn note_guest(&mut self, now: Time) {
         for work in [Work::Fetch, Work::Scrub] {
-            self.gates[work as usize].busy_until = self.gates[work as usize].busy_until.max(now + BUSY_FOR);
+            self.gates[work as usize].busy_until = now + BUSY_FOR;
         }
     }
 
@@ -160,7 +160,7 @@ impl Pace {
         now < self.gates[Work::Fetch as usize].busy_until
     }
 
-    /// When a group that this drive leads may take a copy back. That costs a catch-up and two epochs.
+    /// When a group that this drive leads may take a copy back, which costs a catch-up and up to two epochs.
     pub fn book_return(&mut self, now: Time) -> Time {
         let longest = if self.is_busy(now) { MOST_WAIT_TO_RETURN } else { Duration::ZERO };
         let turn = self.next_return_at.clamp(now, now + longest);
@@ -196,7 +196,7 @@ impl Pace {
     /// The gate must be open.
     pub fn take(&mut self, now: Time, work: Work, blocks: u32) -> Slot {
         let (gate, slot) = (&mut self.gates[work as usize], Slot(Arc::default()));
-        let (holder, cost) = (Arc::downgrade(&slot.0), if matches!(work, Work::Fetch) && holdfast_share::on(8) { 4 * blocks.max(1) } else { cost_of(blocks) });
+        let (holder, cost) = (Arc::downgrade(&slot.0), cost_of(blocks));
         let batch = match gate.batch.filter(|it| it.at == now) {
             Some(it) => Batch { at: now, objects: it.objects + 1, blocks: it.blocks + blocks },
             None => Batch { at: now, objects: 1, blocks },
@@ -213,11 +213,7 @@ impl Pace {
         let gate = &mut self.gates[work as usize];
         let is_it = |it: &mut Passage| it.holder.as_ptr() == Arc::as_ptr(&slot.0);
         if let Some(Passage { began, .. }) = gate.passages.extract_if(.., is_it).next() {
-            let quickest = gate.quickest.note(now, now - began);
-            let queued = (now - began).saturating_sub(quickest + MOST_QUEUEING);
-            if holdfast_share::on(16) && !queued.is_zero() {
-                gate.paid_at = gate.paid_at.max(now) + queued.min(Duration::from_millis(10));
-            }
+            gate.quickest.note(now, now - began);
         }
     }
 

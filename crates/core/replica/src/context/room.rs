@@ -226,7 +226,7 @@ impl Reservations {
     /// What a group is granted unasked. Idle groups sit on theirs, so it is a small share.
     pub fn window(&self, space: Space) -> u64 {
         let above_reserve = self.spare(space).saturating_sub(reserve(space));
-        let pool = (above_reserve / 2).min(space.capacity / if holdfast_share::on(4) { 4 } else { 48 });
+        let pool = (above_reserve / 2).min(space.capacity / 48);
         (pool / self.groups.max(1) as u64).min(MAX_WINDOW_BLOCKS)
     }
 

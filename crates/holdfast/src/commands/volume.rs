@@ -86,6 +86,9 @@ enum Action {
         /// Call it off. The clone keeps its parents, and gives back the room that the copying has taken.
         #[arg(long)]
         cancel: bool,
+        /// The gateway that copies, if the volume is detached [default: this machine's]
+        #[arg(long, conflicts_with = "cancel")]
+        gateway: Option<String>,
     },
     /// List the volumes, by name.
     List(Filter),
@@ -333,14 +336,14 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             };
             changed(client.clone_snapshot(&snapshot, new)?, "Created")
         }
-        Action::Flatten { name, cancel: true } => {
+        Action::Flatten { name, cancel: true, .. } => {
             changed(client.cancel_flatten(&name)?, "No longer flattening")
         }
-        Action::Flatten { name, cancel: false } => {
+        Action::Flatten { name, cancel: false, gateway } => {
             eprintln!(
                 "Flattening {name}; interrupting this command does not stop it, but --cancel does"
             );
-            changed(client.flatten(&name, timeout)?, "Flattened")
+            changed(client.at_gateway(gateway).flatten(&name, timeout)?, "Flattened")
         }
         Action::Resize { name, size, domain, qmp } => {
             let monitor = qmp

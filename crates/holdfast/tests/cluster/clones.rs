@@ -91,6 +91,7 @@ fn a_flattened_clone_outlives_its_parent() -> Result<()> {
         (1..5).try_for_each(|n| scribble(&mut busy, &mut data, n))?;
         flattening.join().unwrap()
     })?;
+    refused(&mut cluster.command("volume flatten idle --gateway other"), "no gateway named")?;
     cluster.run("volume flatten idle")?;
     assert_eq!(json(&cluster, "volume show idle")?["state"], "detached");
     cluster.run("volume delete gone --purge")?;

@@ -45,3 +45,7 @@ It found one fault. After a finish has timed out, the status shows the new relea
 although a loss of etcd could still undo it. The managers already hold such a call until the finish is saved, so the command now always makes it. The test shows only that the call is made.
 
 On a quiet machine at `69c9581d`, the longest wait in a whole upgrade, rollback, upgrade and finish was 80 ms, and 89 ms in the run with cuts. That is one run of each.
+
+Those two runs counted 37 and 236 requests as "never answered". The count was at fault. A read or flush that is sent again after a gateway's restart is recorded as a new request, and the
+first sending was counted, as were the requests of guests that a cut had killed. A run ends only once no guest awaits anything. The verdict now counts the three kinds apart.
+A campaign of 18 rounds then had 181 sent again, 382 of dead guests and no others.

@@ -39,6 +39,23 @@ tests that we had know nothing of coverage, and none let a gateway with genuine 
 
 The last four need forged checksums, or a bug of ours that writes nonsense under right ones.
 
+## Release 2's parsers
+
+`scripts/fuzz` had not linked since the command gained a build script, which it instrumented too. The suite replays the corpora without
+that script, so nothing noticed. Five targets were then added, and each ran for 15 minutes in one process, at a load average above 200.
+
+| Target | Executions | Edges |
+|---|--:|--:|
+| `records` | 137,379 | 11,655 |
+| `stream` | 146,252 | 1,374 |
+| `text` | 79,895 | 8,159 |
+| `image` | 31,587 | 674 |
+| `calls` | 6,767 | 37,309 |
+
+Those runs were clean. An earlier one of `text` found that a guest's note from release 1, with a name that release 1 could not have written,
+was replaced by a line that read differently. It is now refused, like any other line that cannot be read.
+`calls` is far from exhausted, and no bug was planted to try any of the five.
+
 ## How much a clean run means
 
 Two bugs were planted, and the answer is: less than the table suggests.

@@ -1,11 +1,18 @@
 """Stories in which an operator or a platform makes ordinary mistakes with attachments."""
 
-from cluster import wait_until
-from faults import shuffled, story
+import re
+import time
+
+from cluster import QUICKLY, wait_until
+from faults import frozen, shuffled, story, story_alone
 from guest import Machine
+from host import Host
+from hosting_stories import refused, upheaval
+from nbd_client import Connection
 from ownership_stories import (
     arrive,
     attachment_at,
+    boot_after,
     either_frontend,
     expect_refusal,
     finish,
@@ -14,8 +21,11 @@ from ownership_stories import (
     new_machine,
     passing_fault,
     run,
+    try_everything,
 )
+from queues import NbdQueue
 from workload import DENSE, spread
+from world import World
 
 
 def states(w, volume):
@@ -58,3 +68,79 @@ def repeated_commands(w):
         source.end()
         source = destination
     finish(w, source)
+
+
+class NamedMachine(Machine):
+    """A platform's guest. It has a named attachment, and uses the URI of that."""
+
+    def __init__(self, w: World, host: Host, volume: str, program: str) -> None:
+        attached = w.cluster.json("volume", "attach", volume, "--gateway", host.gateway, "--holder", "vm")
+        (self.attachment,) = [it for it in attached["attachments"] if it["gateway"] == host.gateway and it["uri"]]
+        self.name, self.socket = re.search(r"///(.*)\?.*/(.*)\.sock", self.attachment["uri"]).groups()
+        super().__init__(w, host, self.socket, program=program)
+        self.volume = volume
+
+    def _new_queue(self) -> NbdQueue:
+        def connect() -> None:
+            queue.link = Connection(self.process.dial(f"{self.socket}.sock"), self.name)
+
+        queue = NbdQueue(self.process, self.name, self.shape)
+        queue.connect = connect
+        return queue
+
+
+@story_alone(light_load=True)
+def named_attachments(w: World) -> None:
+    """A platform migrates its guest while things fail. Switched off, the guest keeps its disk until it is released."""
+    cluster, (here, there) = w.cluster, w.other_hosts
+    cluster.must("volume", "create", "v", "--size", DENSE.size)
+    source = NamedMachine(w, here, "v", "qemu")
+    w.do("a named guest to boot", source.start, ["blank"])
+    for host in (there, here, there):
+        source.load()
+        destination = NamedMachine(w, host, "v", "incoming").take_over_from(source)
+        run(w, destination, spread("read", DENSE.size))
+        fault = passing_fault(w, here, there)
+        leave(w, source)
+        if w.chance():
+            run(w, destination, spread("write", DENSE.size))
+            expect_refusal(w, source)
+        source.end()
+        cluster.insist("volume", "release", source.attachment["id"])
+        run(w, destination, spread("read", DENSE.size), spread("write", DENSE.size))
+        fault.join()
+        source = destination
+    upheaval(w)
+    refused(w, "ownership", "volume", "detach", "v", *QUICKLY)
+    refused(w, "ownership", "volume", "attach", "v", "--gateway", here.gateway, "--holder", "other", *QUICKLY)
+    cluster.must("volume", "release", source.attachment["id"])
+    cluster.must("volume", "attach", "v", "--gateway", here.gateway)
+    finish(w, boot_after(w, source, here))
+
+
+@story_alone(light_load=True)
+def evacuation(w: World) -> None:
+    """docs/guides/losing-a-hypervisor.md, but the host was only frozen, and its guests run on."""
+    cluster, (here, there) = w.cluster, shuffled(w, w.other_hosts)
+    guests = [new_machine(w, here, frontend=either_frontend(w)) for _ in range(3)]
+    for old in guests:
+        old.load()
+    refused(w, "ownership", "gateway", "evacuate", here.gateway)
+    w.dwell(2)
+    with frozen(w, here.gateway):
+        for old in guests:
+            old.boot.deposed = time.monotonic()
+        cluster.insist("gateway", "evacuate", here.gateway)
+        w.cut("--servers")
+        cluster.start(*cluster.named("server"))
+        successors = []
+        for old in guests:
+            cluster.insist("volume", "attach", old.volume, "--gateway", there.gateway)
+            successors.append(new := boot_after(w, old, there))
+            run(w, new, spread("write", DENSE.size))
+            old.boot.barred = time.monotonic()
+            new.load()
+    for old, new in zip(guests, successors):
+        try_everything(w, old)
+        old.end()
+        finish(w, new)

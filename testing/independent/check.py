@@ -15,12 +15,15 @@ from pathlib import Path
 
 import advice_stories  # noqa: F401 (importing a file adds its stories to STORIES)
 import attachment_stories  # noqa: F401
+import backup_stories  # noqa: F401
 import boot_stories  # noqa: F401
 import clock_stories  # noqa: F401
+import commit_stories  # noqa: F401
 import copy_stories  # noqa: F401
 import cut_off_stories  # noqa: F401
 import fork_stories  # noqa: F401
 import gateway_stories  # noqa: F401
+import hosting_stories  # noqa: F401
 import limp_stories  # noqa: F401
 import map_stories  # noqa: F401
 import mistake_stories  # noqa: F401
@@ -30,6 +33,7 @@ import refusal_stories  # noqa: F401
 import space_stories  # noqa: F401
 import stories  # noqa: F401
 import trust_stories  # noqa: F401
+import upgrade_stories  # noqa: F401
 from cluster import Cluster, Stuck
 from faults import STORIES, NotReached, second_fault
 from judge import judge

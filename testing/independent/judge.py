@@ -31,6 +31,8 @@ def judge(record):
         found += check_predecessor(record, history)
     for name, snapshot in record.snapshots.items():
         found += check_snapshot(record, histories[snapshot.boot], name, snapshot)
+    for names in record.joint_snapshots:
+        found += check_joint_snapshot(record, histories, names)
     for time, name, baseline, dirty in record.bitmaps:
         changed = differences(record.snapshots[name].images[0], record.snapshots[baseline].images[0])
         if missed := sorted(set(changed) - set(dirty)):
@@ -149,6 +151,10 @@ class History:
             for later in batches[source.batch] if source.kind == "write" else []:
                 if later.id > source.id and later.end < read.start:
                     yield read, "order", f"returned write {source.id}, which was sent before {later.id}"
+            for earlier in batches[read.batch]:
+                is_ahead = source.kind == "write" and source.batch == read.batch and source.id < earlier.id
+                if earlier.id < read.id and (is_ahead or source.end < earlier.start):
+                    yield read, "order", f"overtook {earlier.kind} {earlier.id}, and returned {source.id}"
 
         order = sorted(by, key=by.get)
         times = [by[change] for change in order]
@@ -280,6 +286,19 @@ def check_snapshot(record, history, name, snapshot):
                 yield time, "snapshots", f"{name} block {block} has {value}, but lacks {change.id}"
             elif change.id in included:
                 yield time, "snapshots", f"{name} has only part of write {change.id}: not block {block}"
+
+
+def check_joint_snapshot(record, histories, names):
+    """No member lacks a change that was answered before a write that another has was sent."""
+    members = [(name, record.snapshots[name], histories[record.snapshots[name].boot]) for name in names]
+    instant = -NEVER
+    for _, snapshot, history in members:
+        included = {sector_of(value, sector) for value in snapshot.images[0] for sector in range(8)}
+        instant = max([instant] + [history.writes[w].start for w in included if w in history.writes])
+    for name, snapshot, history in members:
+        for block, _, omitted in history.check_image(snapshot.images[0], snapshot.end):
+            if lacked := [change.id for change in omitted or [] if change.end < instant]:
+                yield snapshot.end, "snapshots", f"{name} block {block} lacks {lacked[0]}, but {names} have a later write"
 
 
 if __name__ == "__main__":

@@ -107,6 +107,7 @@ class Snapshot:
 class Record:
     boots: list = field(default_factory=list)
     snapshots: dict = field(default_factory=dict)
+    joint_snapshots: list = field(default_factory=list)  # [names] that one command took
     outages: list = field(default_factory=list)  # [start, end] with servers in at most one rack
     strict_outages: list = field(default_factory=list)  # the same, with no allowance for word in flight
     full_drives: list = field(default_factory=list)  # [start, end] in which ENOSPC is fair

@@ -223,6 +223,22 @@ class DoctoredHistories(unittest.TestCase):
 
         self.expect("snapshots", make, 1, ZEROS)
 
+    def test_a_read_overtakes_a_write_that_was_sent_before_it(self):
+        def make(value):
+            return history(write(1, 1, 5, batch=1), other("read", 2, 3, values=[value], batch=1))
+
+        self.expect("order", make, 1, ZEROS)
+
+    def test_disks_of_a_joint_snapshot_have_two_instants(self):
+        def make(first):
+            record = with_snapshot([[first, ZEROS]], write(1, 11, 12))
+            record.boots.append(Boot("w", ["blank"], 0, [ZEROS, ZEROS], [write(2, 13, 14)]))
+            record.snapshots["w@s"] = Snapshot(1, 10, 20, True, [[2, ZEROS]])
+            record.joint_snapshots.append(["v@s", "w@s"])
+            return record
+
+        self.expect("snapshots", make, 1, ZEROS)
+
 
 if __name__ == "__main__":
     unittest.main()

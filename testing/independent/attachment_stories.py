@@ -141,6 +141,7 @@ def evacuation(w: World) -> None:
             old.boot.barred = time.monotonic()
             new.load()
     for old, new in zip(guests, successors):
+        pause(w, old)  # Which frees its connections. A host keeps no socket for a guest that has some.
         try_everything(w, old)
         old.end()
         finish(w, new)

@@ -20,6 +20,7 @@ from ownership_stories import (
     leave,
     new_machine,
     passing_fault,
+    pause,
     run,
     try_everything,
 )

@@ -163,7 +163,7 @@ def killed_imports(w: World) -> None:
         """It is killed unless it is given the whole image. Returns whether it succeeded."""
         words = ["volume", "import", "-", "copy", "--size", DENSE.size, *flags]
         with cluster.spawn(*words, stdin=subprocess.PIPE) as command:
-            subprocess.run(["head", "-c", str(length), image], stdout=command.stdin)
+            subprocess.run(["head", "-c", str(length), image], stdout=command.stdin, check=False)
             if length < DENSE.size:
                 require(comes_true(is_under_way, 20), "the import has not begun")
                 w.dwell(1)

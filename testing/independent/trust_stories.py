@@ -114,8 +114,10 @@ def every_operation(w):
     token = json.loads(cluster.ask("manager1", "POST", "/v1/tokens", {"seconds": 600})[1])["token"]
     callers = {"read-only": "read-only-x", "hypervisor": "hypervisor-gateway2", "server": "server-server1"}
     callers |= {"manager": "manager-1", "token": None, "stranger": None}
+    cluster.must("project", "create", "idle")
+    later = dict(project="idle", trashed="idle", job="flatten:" + cluster.json("volume", "show", "idle")["id"])
     operations = [
-        (method.upper(), path.format(volume="idle", name="server1", id="idle"))
+        (method.upper(), path.format(volume="idle", name="server1", id="idle", **later))
         for path, methods in json.loads(cluster.must("openapi"))["paths"].items()
         for method in methods
     ]

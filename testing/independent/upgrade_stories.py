@@ -14,7 +14,7 @@ def two_releases(w: World) -> None:
     """docs/guides/upgrading.md: most of the way up, back, and up for good. The power fails while releases are mixed."""
     require(program := os.environ.get("HOLDFAST_NEXT"), "HOLDFAST_NEXT names no program of the next release")
     cluster, upgraded, patiently = w.cluster, set(), ["--timeout", f"{PATIENCE}s"]
-    new_path = f"{Path(program).absolute().parent}:{cluster.environment['PATH']}"
+    new_path = f"{Path(program).resolve(strict=True).parent}:{cluster.environment['PATH']}"
     old = cluster.json("upgrade", "status")["active_release"]
 
     def start(names: list[str]) -> None:

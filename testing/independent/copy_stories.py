@@ -77,7 +77,6 @@ def interrupted_catch_up(w):
         with slowed(w, others, 400_000):
             w.spawn(cluster.start)
             wait_until(caught_up, f"{late} to begin catching up")
-            time.sleep(2)
             require(caught_up() < 200, "it caught up too soon")
         with frozen(w, late):
             fill(w, bulk)

@@ -55,24 +55,24 @@ def ring_order(w):
 def half_written(w, first=lambda: None, last=lambda: None):
     """A gateway dies with halves of writes done. A snapshot is taken before the guest has sent them again."""
     cluster, server = w.cluster, any_server(w)
-    with extra_volume(w, w.new_name("v"), 32 * MIB) as guest:
-        machine = Machine(w, w.host, guest.volume, guest.shape).take_over_from(guest.machine)
-        with machine.queue() as queue:
-            w.do("a connection", queue.persist, lambda: None)
-            queue.may_redial.clear()
-        first()
-        # Without managers no group fails over, so the frozen server's halves stay where they are.
-        with frozen(w, server, *cluster.named("manager")):
-            sending = w.spawn(machine.submit, spanning_writes(32 * MIB))
-            time.sleep(0.4)
-            cluster.kill("gateway1", server)
-        cluster.start()
-        snapshots.take(w, machine, name := f"{guest.volume}@half")
-        last()
-        queue.may_redial.set()
-        w.wait_for(sending, "writes to be sent again")
-        machine.end()
-        snapshots.read(w, name, guest.shape)
+    w.new_volume(volume := w.new_name("v"), 32 * MIB, w.host)
+    machine = boot(w, w.host, volume, ["blank"], shape=Shape(32 * MIB))
+    with machine.queue() as queue:
+        w.do("a connection", queue.persist, lambda: None)
+        queue.may_redial.clear()
+    first()
+    # Without managers no group fails over, so the frozen server's halves stay where they are.
+    with frozen(w, server, *cluster.named("manager")):
+        sending = w.spawn(machine.submit, spanning_writes(32 * MIB))
+        time.sleep(0.4)
+        cluster.kill("gateway1", server)
+    cluster.start()
+    snapshots.take(w, machine, name := f"{volume}@half")
+    last()
+    queue.may_redial.set()
+    w.wait_for(sending, "writes to be sent again")
+    snapshots.read(w, name, machine.shape)
+    finish(w, machine)
 
 
 def make_filler(w):

@@ -12,11 +12,15 @@ const MOST_STEPS: usize = 200;
 /// In all the lists of one input, so that nested ones cannot multiply.
 const MOST_ELEMENTS: usize = 4096;
 const LONGEST_FILL: u64 = 1 << 17;
+/// So that a list of them stays near the size that an HTTP request can have.
+const LONGEST_WORD: u64 = 300;
 
 pub struct Input<'a> {
     bytes: &'a [u8],
     /// Numbers that could never be guessed, such as ids.
-    known: Vec<u64>,
+    pub known: Vec<u64>,
+    /// Likewise. If there are any, most text is one of them.
+    pub words: Vec<String>,
     elements_left: usize,
     /// Kept only if it is asked for.
     pub(crate) met: Option<BTreeSet<Met>>,
@@ -39,7 +43,13 @@ impl Met {
 
 impl<'a> Input<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, known: Vec::new(), elements_left: MOST_ELEMENTS, met: None }
+        Self {
+            bytes,
+            known: Vec::new(),
+            words: Vec::new(),
+            elements_left: MOST_ELEMENTS,
+            met: None,
+        }
     }
 
     pub fn knowing(self, known: Vec<u64>) -> Self {
@@ -50,9 +60,13 @@ impl<'a> Input<'a> {
         T::deserialize(self).ok()
     }
 
+    pub fn is_used_up(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
     /// Values, until the bytes end.
     pub fn steps<T: DeserializeOwned>(mut self) -> impl Iterator<Item = T> {
-        let next = move || (!self.bytes.is_empty()).then(|| self.value());
+        let next = move || (!self.is_used_up()).then(|| self.value());
         std::iter::from_fn(next).take(MOST_STEPS).flatten()
     }
 
@@ -97,10 +111,10 @@ impl<'a> Input<'a> {
     }
 
     /// Short ones are spelt out, and long ones repeat a byte.
-    fn string(&mut self) -> Vec<u8> {
+    fn string(&mut self, longest: u64) -> Vec<u8> {
         match self.number() {
             length @ ..256 => self.take(length as usize).to_vec(),
-            length => vec![self.word(1) as u8; length.min(LONGEST_FILL) as usize],
+            length => vec![self.word(1) as u8; length.min(longest) as usize],
         }
     }
 }
@@ -142,7 +156,12 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_str(&String::from_utf8_lossy(&self.string()))
+        let longest = match (!self.words.is_empty()).then(|| self.word(1) as usize) {
+            Some(code @ ..0xc0) => return visitor.visit_str(&self.words[code % self.words.len()]),
+            Some(_) => LONGEST_WORD,
+            None => LONGEST_FILL,
+        };
+        visitor.visit_str(&String::from_utf8_lossy(&self.string(longest)))
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -150,7 +169,7 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_byte_buf(self.string())
+        visitor.visit_byte_buf(self.string(LONGEST_FILL))
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

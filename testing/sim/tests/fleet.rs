@@ -110,3 +110,21 @@ fn a_full_network_carries_commits_and_deposes_nobody() {
     assert!(useful > costs.total().messages * 8 / 10, "{costs:?}");
     assert!(costs.writes > 24 * 3000 && costs.longest_wait < Duration::from_secs(1), "{costs:?}");
 }
+
+/// The slowest has 36 copies. Each may be given one more chance.
+#[test]
+fn a_slow_machine_stays_through_jitter_and_is_left_out_when_it_cannot_keep_up() {
+    let fleet = Fleet {
+        servers: 9,
+        racks: 3,
+        drives: 2,
+        gateways: 9,
+        volumes: 540,
+        instant_drives: true,
+        groups_per_volume: Some(4),
+        ..small_fleet()
+    };
+    let [carried, too_much] = fleet.simulate_uneven().unwrap();
+    assert_eq!(carried.changes, 0);
+    assert!(too_much.changes >= 36 && too_much.copies_let_back <= 36, "{too_much:?}");
+}

@@ -11,7 +11,7 @@ from cluster import EXISTS, PATIENCE, QUICKLY, wait_until
 from faults import comes_true, damage, lose_and_rebuild_map, require, story_alone
 from guest import Machine
 from hosting_stories import busy_machine, expect, keep, refused, start, trouble, upheaval, volumes
-from ownership_stories import finish, new_machine, run
+from ownership_stories import finish, new_machine, pause, run
 from record import BLOCK, Snapshot
 from workload import DENSE, cover, request
 from world import World
@@ -156,7 +156,7 @@ def killed_imports(w: World) -> None:
         run(w, machine, *cover(kind, DENSE.size))
         images[name] = cluster.folder.parent / f"{(name := keep(w, machine, label))}.raw"
         cluster.must("volume", "export", name, images[name])
-    finish(w, machine)
+    pause(w, machine)
     full, thin, later = images
 
     def pipe(image: Path, length: int, *flags: str) -> bool:
@@ -187,4 +187,7 @@ def killed_imports(w: World) -> None:
         cluster.start()
         start(w, "copy", finished).end()
         cluster.insist("volume", "detach", "copy")
-    cluster.must("volume", "delete", "copy")
+    for name in (full, thin):  # Over NBD, holes are not read.
+        cluster.must("volume", "import", cluster.insist("volume", "uri", name).stdout.strip(), "copy", "--overwrite")
+    finish(w, start(w, "copy", thin))
+    finish(w, start(w, machine.volume, machine))

@@ -56,7 +56,7 @@ Moving the snapshots out was not enough.
   parts, but that only moves the limit to the connection's buffer. Instead the exports share a fixed room, and a gateway is given only
   as many volumes as fit. Sending only what has changed would be better, and is not built.
 
-[docs/scale.md](../docs/scale.md#what-bounds-each-size) lists every bound.
+[Another entry](runs-at-scale.md#what-bounds-each-size) lists every bound.
 
 ## etcd's history
 

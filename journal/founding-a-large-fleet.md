@@ -1,0 +1,19 @@
+# Founding a large fleet, and what else we profiled
+
+## Founding
+
+Groups are founded a hundred at a time, and each batch began by looking at all the groups so far. A manager now lays out an eighth as many as exist, and uses that plan for as long as the map's groups are those that it planned.
+Those looks then add up to a fixed multiple of the groups. Each batch still looks at every drive, so a smaller quadratic term remains.
+
+We had guessed that this was all. A profile at 300 servers then had the choice of standbys on top: eight drives of every rack were weighed for each group, though a copyset's eleven groups all come to the same two. They are now chosen once.
+
+## A rack's failover
+
+With 30 real servers, a killed rack's 768 changes cost the servers 1.5 ms of processor time each, the three etcd members as much again, and the managers 0.9 ms. That machine was very busy, and the figures include idle work.
+The servers' part alone would take 32 cores 360 ms at full size. It is flat. The largest item, about a tenth, is that a closed connection visits every copy on the shard.
+We changed nothing. A tenth would not meet the budget, and etcd's 7,680 writes can be spared only by keeping many groups in one key, which changes what is stored.
+
+## A reload, and fifty snapshots a second
+
+Both profiles are flat too: no function of ours has 2% of the workers' time. A reload opens 32,000 streams, each with a fence on three drives. Opening first those that a guest waits for would not help, since every volume flushes
+all the time, and a flush needs all of its volume's streams. So the old process would have to [hand volumes over](a-fleet-short-of-time.md#a-reload-with-2000-volumes) a few at a time.

@@ -13,7 +13,7 @@ Before any fault, the 300 servers proposed 51,600 changes in five minutes. We so
 **Most were no mistake of one group's.** Both servers of a machine were dropped within the same tenth of a second, by dozens of others, over one to three seconds. 27 machines of 150 took turns at that.
 One server's drop and return is 900 changes, so one such machine every five seconds makes hundreds a second.
 
-**Some convictions came after the limp.** Ten seconds after a burst of load had ended, ten servers were put on probation in an idle cluster. That is up to 16,000 changes of the map.
+**Some convictions came after the limp.** Thirteen seconds after a burst of load had been offered, ten servers were put on probation in an idle cluster. That is up to 16,000 changes of the map.
 A suspect's last twelve seconds are compared with its peers'. The last to finish a burst therefore stand out once the others' lateness has aged, and their own has not. A manager's test repeats that from made-up reports:
 `the_last_to_finish_a_burst_is_not_blamed`. A conviction now needs a bad second among the last three.
 

@@ -7,6 +7,16 @@ Those looks then add up to a fixed multiple of the groups. Each batch still look
 
 We had guessed that this was all. A profile at 300 servers then had the choice of standbys on top: eight drives of every rack were weighed for each group, though a copyset's eleven groups all come to the same two. They are now chosen once.
 
+`holdfast-lab fleet --volumes 100 --attached 10 --gateways 1 --rack-failures 1` on 32 quiet cores, the builds in turn:
+
+| | `99a67847` | `d4600bdd` |
+|---|--:|--:|
+| 38,400 groups healthy after, s | 40, 40, 37 | 31, 26, 24 |
+| A rack's failover, ms | 554, 820, 463 | 515, 519, 1,509 |
+| The longest wait of one proposal, ms | 250, 316, 180 | 220, 264, 486 |
+
+That includes formatting 3,600 drives and starting the servers. We did not time the two changes apart.
+
 ## A rack's failover
 
 With 30 real servers, a killed rack's 768 changes cost the servers 1.5 ms of processor time each, the three etcd members as much again, and the managers 0.9 ms. That machine was very busy, and the figures include idle work.

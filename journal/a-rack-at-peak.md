@@ -50,7 +50,3 @@ In the last row they share what is left with those that surged. Nothing tells th
 ## Not tried
 
 Profile-guided optimisation, and anything more for merges, backups or planned restarts.
-
-## What is in the release
-
-None of the three changes to the product that this entry calls kept: their tests finished after the release was frozen. `1bef6f98` has them.

@@ -307,8 +307,8 @@ impl Scheduler {
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
         let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
         let overload = &mut self.overloads[ticket.direction as usize];
-        let path = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths
-            [ticket.direction as usize];
+        let paths = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths;
+        let path = &mut paths[ticket.direction as usize];
         path.note_answer(now, took, overload.is_held(now));
         if Tier::of(ticket.class) == Tier::Awaited {
             overload.note_answer(
@@ -328,7 +328,14 @@ impl Scheduler {
             _ => (allowed, 0.25),
         };
         let least = requests * cost_of(1) as f32;
-        let terms = Terms { allowed: path.distance() + queue, least, most: f32::MAX };
+        let mut allowed = path.distance() + queue;
+        // Scans that are a lane's only reads take their own queue for distance. Its commits know better.
+        let writes = &paths[Direction::Write as usize];
+        if ticket.class >= Class::Bulk && is_crowded && writes.is_congested(now) {
+            let is_held = self.overloads[Direction::Write as usize].is_held(now);
+            allowed = allowed.min(writes.distance() + writes.allowed_queue(now, is_held) / 2);
+        }
+        let terms = Terms { allowed, least, most: f32::MAX };
         self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
     }
 

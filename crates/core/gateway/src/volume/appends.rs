@@ -14,8 +14,8 @@ const LOG_PAGE_BYTES: u64 = 8 << 10;
 const WRITES_REMEMBERED: usize = 16;
 /// A database's own log and its file system's, say, with some to spare for wrong guesses.
 const LOGS_REMEMBERED: usize = 6;
-/// One that has advanced so often is not forgotten for a new guess, unless it is one of several old ones.
-const SURE_AFTER: u8 = 4;
+/// One that has gone further than two large pages is not forgotten for a new guess, unless it is one of several old ones.
+const SURE_BEYOND_BYTES: u64 = 32 << 10;
 /// A log counts as being in use until so many other writes have come since its last steady append.
 const LOG_LASTS: u16 = 256;
 /// A guest may begin as many commits at once as its queue has room for.
@@ -27,8 +27,8 @@ struct Tail {
     /// Where the writes that it continues began. A circular log comes back there.
     origin: u64,
     end: u64,
-    /// How many of them went further than the last. A busy page that is rewritten makes none.
-    advances: u8,
+    /// They have gone far from there. A busy page that is rewritten, whole or in part, never does.
+    is_sure: bool,
     flushes: u64,
 }
 
@@ -90,10 +90,10 @@ impl Appends {
         self.log_lasts = if log.is_some() { LOG_LASTS } else { self.log_lasts.saturating_sub(1) };
         let earlier = log.or_else(|| take(&mut self.others, false));
         let origin = earlier.map_or(bytes.start, |it| it.origin);
-        let advances =
-            earlier.map_or(0, |it| it.advances.saturating_add((bytes.end > it.end).into()));
+        let is_sure =
+            earlier.is_some_and(|it| it.is_sure || bytes.end > origin + SURE_BEYOND_BYTES);
         let (own, is_append) =
-            (Tail { origin, end: bytes.end, advances, flushes }, earlier.is_some());
+            (Tail { origin, end: bytes.end, is_sure, flushes }, earlier.is_some());
         let (tails, most) = match is_append {
             true => (&mut self.logs, LOGS_REMEMBERED),
             false => (&mut self.others, WRITES_REMEMBERED + 2 * held_back),
@@ -101,7 +101,7 @@ impl Appends {
         if is_append
             && tails.len() == most
             && let Some(guess) =
-                tails.iter().rposition(|it| it.advances < SURE_AFTER).filter(|&it| it >= most / 2)
+                tails.iter().rposition(|it| !it.is_sure).filter(|&it| it >= most / 2)
         {
             tails.remove(guess);
         }
@@ -126,5 +126,16 @@ mod tests {
         assert!(!commit(0) && (1..9).all(&mut commit));
         (0..80).for_each(|it| _ = commit(1000 + it % 10 * 50));
         assert!(commit(9) && commit(0));
+    }
+
+    #[test]
+    fn pages_that_are_rewritten_in_part_do_not_displace_a_log_that_is_kept_waiting() {
+        let mut appends = Appends::default();
+        let mut commit = |start: u64, bytes| appends.note_write(&(start..start + bytes), true, 0);
+        assert!(!commit(0, 1 << 20) && (1..9).all(|it| commit(it << 20, 1 << 20)));
+        for page in (100..110).map(|it| it << 20) {
+            (1..8).for_each(|sectors| _ = commit(page, sectors * 512));
+        }
+        assert!(commit(9 << 20, 1 << 20) && commit(0, 1 << 20));
     }
 }

@@ -284,3 +284,27 @@ fn known_bug_steady_volumes_wait_as_an_overload_begins() {
     let wait = p99(&town.run(1000)[..16]);
     assert!(wait < micros(50_000), "{wait:?} as the surge began");
 }
+
+/// What twelve volumes get that start on a full network. They ask for 37% of it.
+fn latecomers(crowd: usize, job: Job) -> Vec<Outcome> {
+    let mut town = Town::new(4, THIN);
+    town.add(4, 0..4, commits(50));
+    town.run(1000);
+    town.add(crowd, 0..4, job);
+    town.run(1000);
+    town.add(12, 0..4, commits(78));
+    town.run(3000).split_off(4 + crowd)
+}
+
+#[test]
+fn scans_yield_to_volumes_that_have_earned_no_rate() {
+    let share = share(&latecomers(4, SCAN));
+    assert!(share > 0.35, "{share}");
+}
+
+#[test]
+#[should_panic = "with no rate earned"]
+fn known_bug_volumes_that_start_in_an_overload_fall_behind() {
+    let wait = p99(&latecomers(40, commits(280)));
+    assert!(wait < micros(200_000), "{wait:?} with no rate earned");
+}

@@ -228,7 +228,7 @@ fn a_drive_on_a_disk_bypasses_the_page_cache() {
         rustix::fs::statfs(&path).unwrap().f_type != rustix::fs::statfs("/dev/shm").unwrap().f_type;
     let direct =
         fs::File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&path);
-    let is_possible = is_on_a_disk && direct.map(drop).is_ok();
+    let is_possible = direct.map(drop).is_ok() && is_on_a_disk;
     let _drive = open(&path, Kind::File).unwrap();
     assert_eq!(is_open_directly(&path.canonicalize().unwrap()), is_possible);
 }

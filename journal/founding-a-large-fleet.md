@@ -17,6 +17,8 @@ We had guessed that this was all. A profile at 300 servers then had the choice o
 
 That includes formatting 3,600 drives and starting the servers. We did not time the two changes apart.
 
+The simulator founded 1,000 servers of 12 drives in 22.5 s of its own time, and nearly 17 minutes of a busy machine's processor. The old code had been given up after 15, so that shows no gain. We stopped the run before its cuts.
+
 ## A rack's failover
 
 With 30 real servers, a killed rack's 768 changes cost the servers 1.5 ms of processor time each, the three etcd members as much again, and the managers 0.9 ms. That machine was very busy, and the figures include idle work.

@@ -32,9 +32,6 @@ const SLACK: Duration = Duration::from_micros(500);
 /// Work that has taken this long may never end, and holds up no other.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
 const BUSY_FOR: Duration = Duration::from_millis(100);
-/// A busy drive's groups take copies back this far apart, as long as none waits longer than the most.
-const BETWEEN_RETURNS: Duration = Duration::from_millis(100);
-const MOST_WAIT_TO_RETURN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub enum Work {
@@ -54,7 +51,6 @@ pub struct Pace {
     lacking: u16,
     /// Until then, nothing more is fetched over a congested path.
     yielding_until: Time,
-    next_return_at: Time,
 }
 
 #[derive(Default)]
@@ -144,7 +140,6 @@ impl Default for Pace {
             merges: Slots::default(),
             lacking: MAX_WRITE_BLOCKS,
             yielding_until: Time(0),
-            next_return_at: Time(0),
         }
     }
 }
@@ -158,14 +153,6 @@ impl Pace {
 
     pub fn is_busy(&self, now: Time) -> bool {
         now < self.gates[Work::Fetch as usize].busy_until
-    }
-
-    /// When a group that this drive leads may take a copy back, which costs a catch-up and up to two epochs.
-    pub fn book_return(&mut self, now: Time) -> Time {
-        let longest = if self.is_busy(now) { MOST_WAIT_TO_RETURN } else { Duration::ZERO };
-        let turn = self.next_return_at.clamp(now, now + longest);
-        self.next_return_at = turn + BETWEEN_RETURNS;
-        turn
     }
 
     pub fn try_pull(&self) -> Option<Slot> {

@@ -100,13 +100,3 @@ fn small_objects_go_in_batches_and_groups_take_turns() {
     }
     assert_eq!(batches, [0, 1, 2, 0, 1, 2].map(|group| (group, BATCH_OBJECTS)));
 }
-
-#[test]
-fn beside_guests_copies_return_in_turn_and_none_waits_long() {
-    let (mut pace, now) = (Pace::default(), Time(1));
-    assert!((0..100).all(|_| pace.book_return(now) == now), "an idle drive");
-    let now = now + BETWEEN_RETURNS;
-    pace.note_guest(now);
-    let waits = Vec::from_iter((0..100).map(|_| (pace.book_return(now) - now).as_millis()));
-    assert_eq!((&waits[..3], waits[99]), (&[0, 100, 200][..], 3000));
-}

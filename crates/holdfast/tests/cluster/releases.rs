@@ -69,6 +69,7 @@ struct Release {
     cluster: Cluster,
     manifest: Manifest,
     has_memory: bool,
+    has_projects: bool,
 }
 
 fn with_each_release(test: fn(&mut Release) -> Result<()>) -> Result<()> {
@@ -79,7 +80,8 @@ fn with_each_release(test: fn(&mut Release) -> Result<()>) -> Result<()> {
     for folder in folders {
         let cluster = Cluster::unpack(spec(), &folder)?;
         let manifest = serde_json::from_slice(&fs::read(cluster.dir().join("manifest.json"))?)?;
-        let mut release = Release { cluster, manifest, has_memory: true };
+        let has_projects = !folder.ends_with("release-1");
+        let mut release = Release { cluster, manifest, has_memory: true, has_projects };
         test(&mut release).with_context(|| format!("with {}", folder.display()))?;
         release.cluster.finish()?;
     }
@@ -189,7 +191,10 @@ impl Release {
     fn open(&self, name: &str) -> Result<Client> {
         let listed = json(&self.cluster, "volume list")?;
         let volume = listed.as_array().into_iter().flatten().find(|it| it["name"] == name);
-        assert!(volume.is_none_or(|it| it["project"] == "default"), "{volume:?}");
+        assert!(
+            self.has_projects || volume.is_none_or(|it| it["project"] == "default"),
+            "{volume:?}"
+        );
         match volume.and_then(|it| it["gateway"].as_str()) {
             Some(gateway) => open(&self.cluster, &format!("{name} --gateway {gateway}")),
             None => open(&self.cluster, name),

@@ -80,6 +80,9 @@ Those commands are now in `holdfast-lab`.
 - [The API did something other than it was asked](requests-mean-what-they-say.md)
 - [Agreeing a release](agreeing-a-release.md)
 - [What commands cost a fleet](commands-at-fleet-size.md)
+- [Groups that changed all the time on uneven machines](uneven-machines.md)
+- [The details of the runs at scale](runs-at-scale.md)
+- [Founding a large fleet, and what else we profiled](founding-a-large-fleet.md)
 - [Projects, the trash, and counting space](projects-and-the-trash.md)
 - [Faults that hide for years](years-of-running.md)
 
@@ -111,6 +114,7 @@ Those commands are now in `holdfast-lab`.
 - [The messages of a commit, and of an empty flush](messages-of-a-commit.md)
 - [The runtime's part of a commit](runtime-of-a-commit.md)
 - [One scheduler in each lane](one-scheduler.md)
+- [Losing a rack at a host's peak](a-rack-at-peak.md)
 - [Sharing when answers are slow](sharing-under-delay.md)
 - [Saying why a commit was slow](slow-commits.md)
 - [One volume's reads, and streams](reads-and-streams.md)
@@ -136,6 +140,7 @@ Those commands are now in `holdfast-lab`.
 - [Which test plays which of a hypervisor's attacks](hostile-hypervisor-tests.md)
 - [The three disasters](three-disasters.md)
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
+- [MariaDB through the same cuts](mariadb.md)
 - [A hostile review](review.md)
 - [A hostile review of the gateway's fixes](review-gateway.md)
 - [A hostile review of announcements, rivals and quorums](review-quorums.md)
@@ -231,6 +236,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A flush succeeded although its copies had gone](bug-flush-succeeds-without-copies.md)
 - [A flush succeeded on the word that had answered the last one](bug-repeated-flush-reuses-word.md)
 - [A scrub that met a hand-over compared nothing, and succeeded](bug-scrub-skips-a-hand-over.md)
+- [The first groups took every review](bug-first-groups-take-every-review.md)
 - [An idle drive that hung only on writes passed for a sound one](bug-idle-drive-hangs-on-writes.md)
 - [After a forced takeover the old guest hung](bug-forced-takeover-hangs-the-guest.md)
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)

@@ -20,7 +20,7 @@ Each series had its own machine. Runs whose cores waited over 5 s for their host
 
 | Change | Without | With | Kept |
 |---|---|---|---|
-| A drive's groups take copies back 100 ms apart. Both sides had the next two changes (C). | 215, 240, 260 | 73, 95, 162 | Yes |
+| A drive's groups take copies back 100 ms apart. Both sides had the next two changes (C). | 215, 240, 260 | 73, 95, 162 | No |
 | The same, with only the cutting on both sides (B) | 299, 305 | 63, 319 | |
 | The same, with neither (B). In that run the log was behind before the return, which this prolongs. | 246, 573 | **684** | |
 | Room as on a large drive (C) | 151, 230, 510 | 100, 185 | As `--drive-size` |
@@ -28,7 +28,7 @@ Each series had its own machine. Runs whose cores waited over 5 s for their host
 | Fetches at a quarter of the rate, or resting as long as they queued; floods that yield more (A) | No quiet run | 92 to 157 in five mixes. The return was as slow, and as long. | No |
 | A log is remembered once it has gone 32 KiB | Not timed alone | No run of C showed appends as bulk | Yes |
 
-Taking turns has a price: beside guests, a copy may begin to catch up as much as 3 s later. So a group waits only while three drives take its writes and two copies are whole.
+Taking turns has a price: beside guests, a copy may begin to catch up as much as 3 s later. It showed no gain by itself, so it is left out. `54f1b0ca` has it.
 
 **The target, three times the calm p99, is still missed.** In runs this short, the kill's own pause is over it. A flush still [waits for all its volume's groups at once](planned-restarts.md#under-load-the-pauses-join-up).
 

@@ -12,7 +12,7 @@ Its packages are only unpacked, since installing them would start a server. So t
 
 **It can fail.**
 
-| Fault put in by hand | Result |
+| Planted fault | Result |
 |---|---|
 | The guest's kernel is told that the disk has no cache, so it sends no flush | Three seeds of three failed at the first cut. The first damaged client had lost one confirmed transaction. |
 | 4 KiB of a table is overwritten before recovery | `CHECK TABLE` found the B-tree corrupt. |

@@ -193,3 +193,17 @@ fn a_slow_overwrite_takes_nothing_from_a_guest() -> Result<()> {
         fi",
     )
 }
+
+#[test]
+#[should_panic(expected = "the intact volume stays held")]
+fn known_bug_an_overwrite_that_refuses_its_pipe_keeps_the_volume() {
+    let is_held = || {
+        let cluster = Cluster::up(spec())?;
+        cluster.run("volume create db --size 1M")?;
+        let import = "$H volume import - db --size 1M --overwrite </dev/null";
+        refused(&mut bash(&cluster, import), "ended after 0")?;
+        let is_held = json(&cluster, "volume show db")?.to_string().contains("unfinished-import/");
+        cluster.finish().map(|()| is_held)
+    };
+    assert!(!is_held().unwrap(), "the intact volume stays held");
+}

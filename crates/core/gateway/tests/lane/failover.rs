@@ -260,3 +260,22 @@ fn a_primary_behind_a_lossy_path_is_relieved_and_named_until_the_losses_end() {
     assert_eq!(lose(&mut rig, 20), (true, vec![usual.server]));
     assert_eq!(lose(&mut rig, 0), (false, vec![]));
 }
+
+/// As above, but the other path is as bad.
+#[test]
+#[should_panic(expected = "the managers hear nothing of it")]
+fn known_bug_a_gateway_whose_paths_all_lose_packets_is_not_named() {
+    let report_after = |lost| {
+        let mut rig = Rig::new();
+        let usual = rig.groups[0].shard();
+        let other = holdfast_map::ShardId { server: holdfast_map::ServerId(999), ..usual };
+        rig.groups[0].fail_over();
+        for shard in [[usual, other]; 50].concat() {
+            let losses = Losses { towards_lane: false, packets: 100, lost };
+            rig.lane.handle_message(rig.now, Endpoint::Shard(shard), Message::Losses(losses));
+            rig.pass(100);
+        }
+        format!("{:?}", rig.lane.report())
+    };
+    assert!(report_after(20) != report_after(0), "the managers hear nothing of it");
+}

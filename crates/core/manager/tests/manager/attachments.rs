@@ -98,7 +98,7 @@ fn make(world: &mut World, gateway: &str, serial: u64, step: Move) -> VolumeInfo
     make_in(world, (gateway, 1), serial, step)
 }
 
-fn make_now(world: &mut World, gateway: &str, step: Move) -> VolumeInfo {
+pub fn make_now(world: &mut World, gateway: &str, step: Move) -> VolumeInfo {
     let serial = record(world).serial;
     make(world, gateway, serial, step)
 }

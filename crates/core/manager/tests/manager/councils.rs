@@ -228,3 +228,20 @@ fn a_change_ends_wherever_the_managers_restart_or_etcd_is_lost() {
         assert!(!answers_without(&mut world, &[2, 3, 4]), "{steps} {loses_etcd}");
     }
 }
+
+/// The operator means to give up only the managers, but one server of three then vouches for the map.
+#[test]
+#[should_panic(expected = "the silent drives have lost their votes")]
+fn known_bug_giving_up_lost_managers_gives_up_silent_drives_too() {
+    let mut world = with_a_volume();
+    set_up(&mut world, |server| server == 0);
+    restart_managers(&mut world);
+    world.run(10);
+    world.call(0, show()).expect_err("the drives alone are reason to wait");
+    restart_managers(&mut world);
+    replace_every_machine(&mut world);
+    world.run(10);
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.run(2);
+    assert!(world.call(0, show()).is_err(), "the silent drives have lost their votes");
+}

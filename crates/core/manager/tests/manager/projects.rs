@@ -2,13 +2,13 @@
 
 use holdfast_manager::api::*;
 
-use crate::attachments::{offered, show};
+use crate::attachments::{invite, make_now, offered, show};
 use crate::intents::assert_waits;
 use crate::late_calls::revision;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::snapshots::{clone, run, take};
 use crate::trash::{entries, trash};
-use crate::volumes::refusal;
+use crate::volumes::{attach, refusal};
 use crate::world::{World, create};
 
 const SIZE: u64 = 1 << 30;
@@ -275,4 +275,23 @@ fn known_bug_two_projects_cannot_have_the_same_plain_name() {
         let id = project(&mut world, name, Quota::default()).id;
         world.call_within(&id, create_in(name, "db")).unwrap();
     }
+}
+
+#[test]
+#[should_panic(expected = "a stranger's guest holds up the migration")]
+fn known_bug_a_deleted_volumes_guest_holds_up_a_migration_in_another_project() {
+    let migrates = |is_released| {
+        let mut world = offered();
+        project(&mut world, "acme", Quota::default());
+        let old = world.volume(0, Request::Detach { name: "db".into(), force: true });
+        if is_released {
+            run(&mut world, [Request::Release { id: old.deposed[0].id.clone(), force: true }]);
+        }
+        let delete = Request::Delete { name: "db".into(), id: None, with_snapshots: true };
+        run(&mut world, [delete, create_in("acme", "db"), attach("b", false), invite("c")]);
+        let volume = make_now(&mut world, "c", holdfast_map::Move::Open { migrates: true });
+        volume.attachments[1].state == AttachmentState::Incoming
+    };
+    assert!(migrates(true), "an administrator's release does not help");
+    assert!(migrates(false), "a stranger's guest holds up the migration");
 }

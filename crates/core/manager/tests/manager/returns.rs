@@ -37,6 +37,16 @@ pub fn rebuilt_without<const A: usize, const B: usize>(
     found: [Request; A],
     missed: [Request; B],
 ) -> (World, Vec<(GroupId, Entry)>) {
+    let (mut world, away) = rebuilt_unchecked(found, missed);
+    assert_eq!(show(&mut world).size_bytes, SIZE);
+    (world, away)
+}
+
+/// Likewise, but `db` need not exist afterwards.
+fn rebuilt_unchecked<const A: usize, const B: usize>(
+    found: [Request; A],
+    missed: [Request; B],
+) -> (World, Vec<(GroupId, Entry)>) {
     let mut world = World::healthy(7, 7, 1);
     start(&mut world, 0, "a", 1);
     let volume = world.volume(0, create("db", SIZE, 1));
@@ -62,7 +72,6 @@ pub fn rebuilt_without<const A: usize, const B: usize>(
     set_up(&mut world, |server| server as u64 >= AWAY);
     assert_eq!(rebuild(&mut world, 0, ACCEPT).state, State::Done);
     world.run(10);
-    assert_eq!(show(&mut world).size_bytes, SIZE);
     (world, away)
 }
 
@@ -228,4 +237,26 @@ fn a_volume_in_doubt_that_an_operator_has_purged_goes_with_its_last_clone() {
         world.run(10);
         assert_eq!(world.status(0).trashed_volumes, 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "the parent outlasts its last clone")]
+fn known_bug_a_parent_purged_before_a_rebuild_outlasts_its_last_clone() {
+    let delete = |name: &str| Request::Delete { name: name.into(), id: None, with_snapshots: true };
+    let found = [snapshot("first"), clone("db@first", "new"), delete("db")];
+    let (mut world, _) = rebuilt_unchecked(found, []);
+    set_up(&mut world, |server| server > 0);
+    world.run(10);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run(10);
+    run(&mut world, [delete("new")]);
+    world.run(30);
+    let left = crate::trash::entries(&mut world);
+    run(
+        &mut world,
+        left.iter().map(|it| Request::Trash(TrashRequest::Purge { id: it.id.clone() })),
+    );
+    world.run(10);
+    assert_eq!(world.status(0).trashed_volumes, 0, "a second purge does not help");
+    assert!(left.is_empty(), "the parent outlasts its last clone");
 }

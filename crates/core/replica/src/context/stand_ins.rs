@@ -161,4 +161,22 @@ mod tests {
         }
         assert_eq!(takeovers, BUDGET + 4);
     }
+
+    /// A primary hands over to nobody while it stays, so a drain of its drive waits too.
+    #[test]
+    #[should_panic(expected = "it still keeps the lead")]
+    fn known_bug_a_stand_in_stays_long_after_the_last_complaint() {
+        let (me, mut stand_ins) = (DriveId(2), StandIns::default());
+        let members = [2, 1, 3].map(|n| (DriveId(n), holdfast_map::RackId::named(&n.to_string())));
+        let mut record = GroupRecord::found(GroupId(0), &members);
+        let at = |minutes| Time(0) + Duration::from_secs(60) * minutes;
+        for minute in 0..BUDGET {
+            assert!(!stand_ins.stays(at(minute), record.id));
+            assert!(stand_ins.admit(at(minute), SILENCE, &record, GatewayId(1)));
+            record.config += 1;
+            stand_ins.note_record(at(minute), SILENCE, &record, me);
+        }
+        assert!(!stand_ins.stays(at(14), record.id));
+        assert!(!stand_ins.stays(at(13), record.id), "it still keeps the lead");
+    }
 }

@@ -643,3 +643,30 @@ No run lost a saved write, read stale or torn data, got a false success or had a
 ## After the testing models' finds
 
 [The testing models' review](review-by-testers.md#the-last-checks) has the runs on `9b12225d` and on `af4dcf1b`. A second judge, which shares no code with this one, read every record of those too.
+
+## Release 2
+
+A model that had written none of the code brought the list of promises up to date. It added 14 stories for what is new, and two rules to the judge.
+
+| Build | What was run | Runs | Failed |
+|---|---|--:|--:|
+| `99a67847` | The 222 old stories | 244 | 6 |
+| `99a67847` | The new ones, as they were written | 69 | 4 |
+| `8ad36188`, the release's product | Every story once | 236 | 2 |
+| `8ad36188` | `bulk-beside-commits`, seed 2 | 18 | 0 |
+
+The machine was never quiet: its load was 115 to 290 on 32 cores. No failure that we read had wrong data.
+
+- `survivor-dies-as-a-copy-is-counted` failed on both builds. It is a known issue.
+- Three stories were out of date, and one timed out. Two runs failed from mistakes in the new `evacuation`.
+- `drives-change-racks` found a write in only two racks. It scans the drives one by one, and a copy was probably moving: the third rack alone then gave everything back.
+- `two-releases` left its unoptimised next build out as limping. It has passed only with `--light-load`, and the last pass lacked that build.
+- One failure's logs were deleted unread, so we do not know what broke. By elimination it was `bulk-beside-commits`. That story failed again in the last pass:
+  it sent SIGHUP to a gateway 12 ms after starting it, which ended the gateway before it had logged anything. The first failure may have been the same.
+
+**What this does not show.** The new stories caught four of nine planted bugs, and `bulk-beside-commits` none of its three. L17 and T10 have no story.
+
+**A seed.** One of 19,035 fresh seeds failed before the last changes. Both answering copies doubted their last write and the third was gone, so the group's wait follows the rule.
+The simulator also demands a torn write of witnesses that were named later. We did not confirm that this is all.
+
+**QEMU.** Its assertion was `section_index < d->map.sections_nb`, in `iotlb_to_section`, before the guest had printed anything.

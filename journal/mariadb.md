@@ -21,3 +21,5 @@ We did not run it against a planted bug.
 
 **The result.** `holdfast-lab guests --seed 1 --cuts 20 --mariadb` kept all 1,650 confirmed transactions through ten cuts of the storage and ten of everything.
 That is one run, of 23 minutes, on four cores of a machine whose load was over 200. The load is why there were so few transactions.
+
+A second run, with seed 2, kept everything through ten cuts and then could not unmount its disk. The script had probably gone on while the killed server's threads were still ending. It now waits for them.

@@ -38,7 +38,13 @@ fill_tables() {
 }
 
 exec_clients() { exec_sysbench --run="$1" --threads="$2" --rand-seed=$(($3 / 2)) --rand-type=uniform --time=0 run; }
-crash_engine() { kill -KILL "$(cat /tmp/mariadb.pid)"; }
+
+# Its other threads can hold files open after the first has gone.
+crash_engine() {
+  pid=$(cat /tmp/mariadb.pid)
+  kill -KILL "$pid"
+  while grep -qs '^State:.[^Z]' "/proc/$pid"/task/*/status; do sleep 0.2; done
+}
 
 # The client succeeds whatever it finds.
 check_tables() {

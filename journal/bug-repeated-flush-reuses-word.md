@@ -13,5 +13,7 @@ and nothing unsaved was called saved. But release 1 made that flush wait, and th
 - Let a check say how old the primary's word may be. We chose this. A flush that finds nothing written and no flush waiting asks for word from after the volume's last answer.
 
 **What it costs.** A flush that follows a write, or comes 2 ms after the last, is as before. Others can pay one or two round trips.
+`bench-commits --only harrowgate` sends its empty flushes at random, so many are such. In the two quiet pairs of six, its p99 went from 1,303 and 1,343 µs at `99a67847`
+to 1,607 and 1,527 at `8ad36188`. It was worse in five of the six. This change is the likely cause, but it was not timed alone.
 
 **What is left.** The promise is still 2 ms. A flush that shares its check with a later one gets that bound, and so does one whose copies were heard between the last answer and their end.

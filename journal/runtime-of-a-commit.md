@@ -102,3 +102,8 @@ reads that follow a stream share the drives with up to 0.3 writes each. We did n
 - **The first thread for memory gave nothing back.** `mi_collect` returns at once on a thread that has never allocated. Its unit test showed that.
 - **mimalloc's `no_thp` does not forbid huge pages.** By its source, it only stops asking for them. A kernel whose setting is `always` may
   still stall a worker with one. Ours is `madvise`, so that is unmeasured.
+
+## One release was still a worker's
+
+`no_worker_gives_memory_back_after_large_transfers` once counted two calls of `madvise`. A trace of 80 runs showed 133 such calls, all just before the test began to count.
+Memory that was freed before the delay was set kept its deadline of one second. It is now released at once.

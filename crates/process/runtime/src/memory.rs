@@ -23,6 +23,8 @@ const A_WEEK_IN_MS: c_long = 7 * 24 * 3600 * 1000;
 
 pub(crate) fn release_in_background() -> io::Result<()> {
     keep_freed();
+    // What has been freed so far is still due in a second, on any thread.
+    release();
     let release_for_ever = || {
         loop {
             thread::sleep(RELEASE_EVERY);

@@ -411,4 +411,5 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Imports and backups that looked right](bug-images-that-look-whole.md)
 - [A prune kept a damaged backup, and removed a sound one](bug-prune-keeps-a-damaged-backup.md)
 - [The last saved write rots on two copies, and the third is late](bug-last-write-rots-on-two.md)
+- [A doubt outlasts a replaced drive, and the simulator blamed the doubt](bug-doubt-outlasts-a-replaced-drive.md)
 - [A failover waited 250 ms for a standby that had just been named](bug-overtaken-routes-stall-a-failover.md)

@@ -1,10 +1,12 @@
 //! Groups whose last writes look torn on every drive that answers.
 //!
 //! Invariant: such a group may wait only for drives that are really gone, and only if each of the others
-//! has really lost some part of a write. The simulated drives say so, and the group is not asked.
+//! that the write waited for has really lost some part of a write. The simulated drives say so, and the
+//! group is not asked.
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{Place, PlaceKind, Request, TrustSurvivors};
+use holdfast_replica::activated;
 use holdfast_wire::control::{CopyState, DriveState, Stall};
 
 use crate::Failure;
@@ -22,18 +24,7 @@ impl World<'_> {
             }
         }
         let Some((group, missing)) = self.group_in_doubt() else { return Ok(()) };
-        let (record, reports) = (self.auditor.record(group).clone(), self.drive_reports());
-        let up = reports.iter().filter(|(_, it)| it.state == DriveState::Up);
-        let up = Vec::from_iter(up.filter_map(|(slot, it)| Some((*slot, it.drive?))));
-        // A successor is counted before its first epoch, so no write can have waited for it yet.
-        let is_successor = |drive| {
-            record.served_in < record.config
-                && record.member(drive).is_some_and(|it| it.counted_since == Some(record.config))
-                && record.past_terms.iter().any(|it| it.drive == drive)
-        };
-        let answering =
-            up.iter().filter(|it| record.awaits(it.1) && !is_successor(it.1)).map(|it| it.0);
-        if up.iter().any(|it| missing.contains(&it.1)) || !self.excuses.doubted_tail(answering) {
+        if !missing.iter().all(|&drive| self.has_cause_to_await(group, drive)) {
             return Err(self.explain("a group doubts its last writes without cause", String::new()));
         }
         let places = || {
@@ -47,6 +38,27 @@ impl World<'_> {
             self.send_errand(millis(1), Request::Undrain { place }, None, Purpose::Race);
         }
         self.run_for(millis(100))
+    }
+
+    /// Whether a last write can have waited for `missing`, and have been torn on all the rest that answer.
+    ///
+    /// The record can change after that write. A witness or a successor that it names only then was never
+    /// sent the write, so its sound journal shows nothing.
+    fn has_cause_to_await(&mut self, group: GroupId, missing: DriveId) -> bool {
+        let (record, reports) = (self.auditor.record(group).clone(), self.drive_reports());
+        let up = reports.iter().filter(|(_, it)| it.state == DriveState::Up);
+        let up = Vec::from_iter(up.filter_map(|(slot, it)| Some((*slot, it.drive?))));
+        if up.iter().any(|it| it.1 == missing) {
+            return false;
+        }
+        // An epoch begins only once the doubts about earlier ones are settled.
+        let epochs = self.stores().map(|it| activated(it, group).max(it.head(group).epoch));
+        let last_begun = epochs.max().map_or(0, |epoch| epoch.config);
+        (last_begun..=record.config).any(|config| {
+            let was_awaited = |drive| record.terms_in(config).any(|term| term.drive == drive);
+            let answering = up.iter().filter(|it| was_awaited(it.1)).map(|it| it.0);
+            was_awaited(missing) && self.excuses.doubted_tail(answering)
+        })
     }
 
     /// Whether its last writes are damaged on one drive, and were really torn on the others.
@@ -76,6 +88,7 @@ mod tests {
     use holdfast_checker::{BLOCK, Extent};
     use holdfast_drive::Drive;
     use holdfast_drive::sim::{Faults, Image};
+    use holdfast_wire::control::DriveReport;
 
     use super::*;
     use crate::opened::Opened;
@@ -239,22 +252,99 @@ mod tests {
         Ok(())
     }
 
+    /// The site loses power as soon as the record names a witness in the place of `c`. Returns that witness.
+    fn doubt_beside_a_new_witness(world: &mut World, cast: [usize; 3]) -> Result<usize, Failure> {
+        let [a, b, c] = cast;
+        rot_a_write(world, [a, b], |world| {
+            save_on_two(world, cast)?;
+            world.cut_power(c);
+            assert!(world.run_until(millis(20_000), |it| !it.first_group().witnesses.is_empty())?);
+            world.cut_site(&[]);
+            Ok(())
+        })?;
+        world.run_for(millis(20_000))?;
+        assert!(world.group_in_doubt().is_some());
+        Ok(world.slot_of(world.first_group().witnesses[0].drive))
+    }
+
+    /// What the check says if only these slots have had a write cut short, and no drive is harmed.
+    fn check_with_torn(world: &mut World, torn: &[usize]) -> Result<(), Failure> {
+        let real = std::mem::take(&mut world.excuses);
+        world.excuses.torn.extend(torn);
+        let verdict = world.give_up_doubted_tails();
+        world.excuses = real;
+        verdict
+    }
+
+    #[test]
+    fn a_witness_that_was_named_after_the_doubted_write_need_not_be_torn() {
+        keeps_the_promises_in([1, 3, 7, 9], |world, cast @ [.., c]| {
+            let witness = doubt_beside_a_new_witness(world, cast)?;
+            // The cut may have caught it saving its route.
+            world.excuses.torn.remove(&witness);
+            world.quiesce()?;
+            assert!(world.excuses.used.contains_key(&Excuse::TailInDoubt));
+            world.restore_power(c);
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_doubt_has_no_cause_if_a_copy_that_the_write_waited_for_is_sound() {
+        keeps_the_promises_in([1, 3], |world, cast @ [a, b, c]| {
+            let witness = doubt_beside_a_new_witness(world, cast)?;
+            for torn in [[a, witness], [b, witness]] {
+                let failure = check_with_torn(world, &torn).unwrap_err();
+                assert_eq!(failure.kind, "a group doubts its last writes without cause");
+            }
+            world.restore_power(c);
+            Ok(())
+        });
+    }
+
+    fn replace_the_awaited_drive(world: &mut World, cast: [usize; 3]) -> Result<(), Failure> {
+        let [a, b, c] = cast;
+        let dead = world.drive_in(c).unwrap();
+        rot_a_write(world, [a, b], |world| {
+            save_on_two(world, cast)?;
+            world.cut_site(&[c]);
+            Ok(())
+        })?;
+        world.run_for(millis(20_000))?;
+        assert!(world.group_in_doubt().is_some());
+        world.list_as_harmed(c, dead);
+        world.swap_image(c, Image::blank(world.slots[c].drive.blocks()), millis(1));
+        world.restore_power(c);
+        Ok(())
+    }
+
     #[test]
     fn a_new_drive_in_the_dead_ones_slot_ends_the_wait() {
-        keeps_the_promises(|world, cast @ [a, b, c]| {
-            let dead = world.drive_in(c).unwrap();
-            rot_a_write(world, [a, b], |world| {
-                save_on_two(world, cast)?;
-                world.cut_site(&[c]);
-                Ok(())
-            })?;
-            world.run_for(millis(20_000))?;
-            assert!(world.group_in_doubt().is_some());
-            world.list_as_harmed(c, dead);
-            world.swap_image(c, Image::blank(world.slots[c].drive.blocks()), millis(1));
-            world.restore_power(c);
+        keeps_the_promises(|world, cast| {
+            replace_the_awaited_drive(world, cast)?;
             world.quiesce()?;
             assert!(!world.excuses.used.contains_key(&Excuse::TailInDoubt));
+            Ok(())
+        });
+    }
+
+    /// Managers take a drive for new only until its second start.
+    #[test]
+    #[should_panic = "the group still waits for the replaced drive"]
+    fn known_bug_a_new_drive_that_restarts_at_once_ends_no_wait() {
+        keeps_the_promises(|world, cast @ [.., c]| {
+            replace_the_awaited_drive(world, cast)?;
+            let is_up =
+                |(slot, it): &(usize, DriveReport)| *slot == c && it.state == DriveState::Up;
+            world.insist("the new drive does not start", |world| {
+                Ok(world.drive_reports().iter().any(is_up).then_some(()))
+            })?;
+            world.kill_for(c, millis(1));
+            world.run_for(millis(120_000))?;
+            assert!(
+                world.group_in_doubt().is_none(),
+                "the group still waits for the replaced drive"
+            );
             Ok(())
         });
     }

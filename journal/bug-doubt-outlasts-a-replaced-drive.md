@@ -1,0 +1,28 @@
+# A doubt outlasts a replaced drive, and the simulator blamed the doubt
+
+About one fresh seed in 15,000 said that "a group doubts its last writes without cause". Seed 40000000056 at `86f7e3c9` showed a mistake in that check, which is fixed, and a stall in the managers, which is not.
+
+| Time | What happened |
+|--:|---|
+| 1.253 s | One copy's drive is wiped. The group's last writes are of config 2. |
+| 1.265 s | The primary proposes a witness, which makes config 3. Before any epoch of it begins, a cut tears a write on both remaining copies. They doubt what follows their last write, and wait for the wiped drive, as L3 allows. |
+| 1.375 s | A new drive starts in its slot. |
+| 4.111 s | All servers restart. |
+| 48 s | The group still waits, and the check fails. |
+
+## The check
+
+It demanded a torn write of every drive that the record awaits now. Both copies had one, and the witness had none. But no write of config 2 waited for that witness, so its journal shows nothing.
+
+Each missing drive now needs a config that awaited it, and in which every awaited drive that answers was torn or harmed. That config may be no older than the last epoch that any running drive has begun.
+This replaces the exception for successors. It is stricter in two ways: the missing drive must have been awaited, and a sound drive that has been dropped since counts against the doubt.
+
+`a_witness_that_was_named_after_the_doubted_write_need_not_be_torn` fails with the old check. `a_doubt_has_no_cause_if_a_copy_that_the_write_waited_for_is_sound` shows that the new one can fail.
+Seed 5030900029 of `succession` also fails with the old check and passes with the new. It was not traced. `simulate-fleet` has its own version, which still goes by the present record.
+
+## What is left
+
+The promises say that replacing the missing drive ends the wait. Managers believe that a slot has changed only after 4 s, in which a twin server would show itself. And `has_new_drive_in_its_slot` takes a drive for new only
+until its second start. So if the server restarts before the managers have acted, the replacement never ends the wait. Nothing is lost, and the drain that `status` advises ends it.
+
+`known_bug_a_new_drive_that_restarts_at_once_ends_no_wait` shows this. Without the condition on starts, the wait ends both there and in the seed. That is no fix, since the condition tells a formatted drive from a neighbour that took a late one's name.

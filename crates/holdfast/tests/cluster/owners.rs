@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use holdfast_campaign::shell::{self, Running};
 use holdfast_campaign::{Cluster, Drives, Role, Spec, eventually};
 use holdfast_nbd::client::Uri;
+use rustix::process::Signal;
 
 use crate::support::{
     MIB, connect, expect_at, is_root, json, noise, one_drive_each, refused, save, spec,
@@ -133,6 +134,46 @@ fn a_drive_that_its_copy_has_displaced_is_not_to_be_formatted() -> Result<()> {
     let remedy = remedy(&cluster, &cluster.drive_paths()?[0], "taken its place")?;
     assert!(remedy.contains("keep it") && !remedy.contains("format"), "{remedy}");
     expect_newest(&cluster)?;
+    cluster.finish()
+}
+
+/// It would vote as the drive that its clone has since become, without the writes that only the clone took.
+#[test]
+fn a_server_that_wakes_to_find_a_namesake_in_its_place_ends() -> Result<()> {
+    let (mut cluster, copies) = with_old_copies()?;
+    cluster.stop(&["server1"])?;
+    let mut original = server(&cluster, "server1", &cluster.drive_paths()?[0], "")?;
+    let await_up = |cluster: &Cluster, drive: &Path| {
+        eventually("that drive to be up", || {
+            let status = json(cluster, "status")?;
+            let mut drives = status["drives"].as_array().context("it lists drives")?.iter();
+            let is_up =
+                drives.any(|it| it["slot"].as_str() == drive.to_str() && it["condition"] == "up");
+            Ok(is_up.then_some(()))
+        })?;
+        cluster.wait_healthy()
+    };
+    cluster.stop(&["server2"])?;
+    // This needs the original, so it has enrolled afterwards.
+    let uri: Uri = cluster.run("volume uri disk")?.trim().parse()?;
+    save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
+    cluster.start(&["server2"])?;
+    await_up(&cluster, &cluster.drive_paths()?[0])?;
+
+    original.freeze()?;
+    let mut clone = server(&cluster, "server1", &copies[0], "")?;
+    await_up(&cluster, &copies[0])?;
+    cluster.stop(&["server2"])?;
+    save(&mut connect(&uri)?, &noise(SAVED_LAST, 16 * MIB))?;
+    cluster.run("volume detach disk")?;
+
+    original.signal(Signal::CONT)?;
+    eventually("the original to end", || Ok(original.has_ended()?.then_some(())))?;
+    assert_eq!(original.exit_code()?, Some(78));
+    cluster.start(&["server2"])?;
+    await_up(&cluster, &copies[0])?;
+    expect_newest(&cluster)?;
+    assert!(!clone.has_ended()?);
     cluster.finish()
 }
 

@@ -58,11 +58,12 @@ fn standing(view: View, known: &DriveRecord, said: &Enrolment) -> Standing {
         _ => !view.is_serving(group),
     };
     let mut groups = view.map.groups_listing(said.drive).map(|id| &view.map.groups[&id]);
-    let was_elsewhere = known.address.ip() != said.address.ip()
-        || known.medium.is_some_and(|it| !it.is(said.medium));
+    // Two that start together can count the same start. A neighbour's start can change only the address.
+    let was_elsewhere = known.medium.is_some_and(|it| !it.is(said.medium))
+        || (said.starts < known.starts && known.address.ip() != said.address.ip());
     match said.is_duplicate {
         true if groups.any(needs_original) => Standing::OriginalIsNeeded,
-        false if said.starts < known.starts && was_elsewhere => Standing::Displaced,
+        false if was_elsewhere => Standing::Displaced,
         _ => Standing::Clear,
     }
 }

@@ -51,11 +51,12 @@ enum Step {
     RaisingAgain(Ticket),
 }
 
-/// Why a duplicate counts no start.
+/// Why a drive leaves its identity to another.
 #[derive(Clone, Copy)]
 pub enum Aside {
     OriginalIsNeeded { known_starts: u64 },
     OriginalIsBack { is_namesake: bool },
+    NamesakeHasStarted,
 }
 
 impl Enrolment {
@@ -134,15 +135,23 @@ impl Enrolment {
         if self.asking.take_if(|(asked, _)| *asked == nonce).is_none() {
             return Ok(false);
         }
+        // Another has counted the very same start first.
+        let has_lost_a_tie =
+            matches!(self.step, Step::Confirming) && standing == Standing::Displaced;
         let is_outdated = store.starts() < known_starts;
         let is_outdated = is_outdated || medium::is_duplicate(store, self.form.medium);
+        let is_outdated = is_outdated || has_lost_a_tie;
+        let site = routes.iter().find_map(|it| it.site(self.form.drive));
+        let is_namesake = site.is_some_and(|it| it.shard.server == shared.post.me.server);
         match self.step {
+            // Routes cannot show this, since namesakes have the same shards.
+            _ if self.is_done() && is_namesake && standing == Standing::Displaced => {
+                self.step = Step::StandingAside(Aside::NamesakeHasStarted);
+            }
             Step::Enrolled | Step::RaisingAgain(_) => {}
             Step::StandingAside(Aside::OriginalIsNeeded { known_starts: before })
                 if before < known_starts =>
             {
-                let site = routes.iter().find_map(|it| it.site(self.form.drive));
-                let is_namesake = site.is_some_and(|it| it.shard.server == shared.post.me.server);
                 self.step = Step::StandingAside(Aside::OriginalIsBack { is_namesake });
                 self.contest = None;
             }
@@ -256,7 +265,7 @@ mod tests {
 
     /// One start on this medium, with the count of starts that the managers know. Gives the copy's state,
     /// and whether the start was counted.
-    fn start(it: &mut Fixture, medium: u128, standing: Standing) -> (HardState, bool) {
+    fn start(it: &mut Fixture, step: Step, medium: u128, standing: Standing) -> (HardState, bool) {
         let form = control::Enrolment {
             nonce: 0,
             server: "server".into(),
@@ -273,9 +282,19 @@ mod tests {
         };
         let (shared, store) = (&mut it.shared, &mut it.local.store);
         let (mut enrolment, starts) = (Enrolment::new(shared, form), store.starts());
+        enrolment.step = step;
         let (nonce, routes) = (shared.last_nonce, [it.route.clone()]);
         enrolment.handle_answer(shared, store, nonce, (starts, standing), &routes).unwrap();
         (HardState::load(store, it.route.record.id), store.starts() > starts)
+    }
+
+    #[test]
+    fn a_drive_whose_start_another_has_counted_first_counts_a_further_one_as_outdated() {
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        for (standing, expected) in [(Standing::Clear, false), (Standing::Displaced, true)] {
+            let (copy, is_counted) = start(&mut it, Step::Confirming, 1, standing);
+            assert_eq!([copy.outdated, copy.displaced.0, is_counted], [expected; 3]);
+        }
     }
 
     #[test]
@@ -289,7 +308,7 @@ mod tests {
             (2, Standing::OriginalIsNeeded, (false, false)),
             (2, Standing::Clear, (true, true)),
         ] {
-            let (copy, is_counted) = start(&mut it, medium, standing);
+            let (copy, is_counted) = start(&mut it, Step::Presenting, medium, standing);
             assert_eq!((copy.outdated, is_counted), expected, "{medium} {standing:?}");
         }
     }

@@ -48,6 +48,8 @@ const LOOK_AT_RECOVERY_EVERY: Duration = Duration::from_micros(500);
 const TAKEN_OVER: &str = "another machine has begun to use this same device, or it has been adopted \
                           there. Do not format it. List it on one server only, and restart that one";
 
+const NAMESAKE_HAS_STARTED: &str = "another server of this name has started a copy of this drive \
+    while no manager could hear this one, and has taken its place";
 const ORIGINAL_IS_BACK: &str =
     "it was copied from a drive that has now started elsewhere. Take it out";
 
@@ -271,6 +273,10 @@ impl Drive {
                     Some(Aside::OriginalIsBack { is_namesake }) => {
                         self.alarm = None;
                         Ok(Stage::Refused { reason: ORIGINAL_IS_BACK.into(), is_name_taken: is_namesake })
+                    }
+                    Some(Aside::NamesakeHasStarted) => {
+                        self.alarm = None;
+                        Ok(Stage::Refused { reason: NAMESAKE_HAS_STARTED.into(), is_name_taken: true })
                     }
                     _ => return has_worked,
                 },

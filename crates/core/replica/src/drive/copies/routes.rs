@@ -90,6 +90,15 @@ impl Copies {
             return Learned::Nothing;
         }
         let is_known = self.copies.contains_key(&group);
+        // A namesake has moved this server. Only a manager knows whether it has taken this drive too.
+        if let Some(own) = self.route(group).and_then(|it| it.site(self.local.id))
+            && let Some(site) = route.site(self.local.id)
+            && site.shard.server == own.shard.server
+            && site.address != own.address
+            && !is_current
+        {
+            return Learned::NeedsManager;
+        }
         // Only a new start moves a drive, and every route adopted here is from after our own.
         if let Some(site) = route.site(self.local.id)
             && site.shard != shared.post.me

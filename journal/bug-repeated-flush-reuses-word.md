@@ -14,6 +14,7 @@ and nothing unsaved was called saved. But release 1 made that flush wait, and th
 
 **What it costs.** A flush that follows a write, or comes 2 ms after the last, is as before. Others can pay one or two round trips.
 `bench-commits --only harrowgate` sends its empty flushes at random, so many are such. In the two quiet pairs of six, its p99 went from 1,303 and 1,343 µs at `99a67847`
-to 1,607 and 1,527 at `8ad36188`. It was worse in five of the six. This change is the likely cause, but it was not timed alone.
+to 1,607 and 1,527 at `8ad36188`. It was worse in five of the six.
+Its own commit, `b7792374`, against its parent had a median p99 of 1,695 µs against 1,495 in five pairs, and a worst of 2,975 against 2,007. Busy cores went from 7.4 to 8.2.
 
 **What is left.** The promise is still 2 ms. A flush that shares its check with a later one gets that bound, and so does one whose copies were heard between the last answer and their end.

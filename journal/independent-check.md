@@ -667,6 +667,6 @@ The machine was never quiet: its load was 115 to 290 on 32 cores. No failure tha
 **What this does not show.** The new stories caught four of nine planted bugs, and `bulk-beside-commits` none of its three. L17 and T10 have no story.
 
 **A seed.** One of 19,035 fresh seeds failed before the last changes. Both answering copies doubted their last write and the third was gone, so the group's wait follows the rule.
-The simulator also demands a torn write of witnesses that were named later. We did not confirm that this is all.
+The simulator also demanded a torn write of witnesses that were named later. [Tracing another such seed](bug-doubt-outlasts-a-replaced-drive.md) confirmed that, and found a stall.
 
 **QEMU.** Its assertion was `section_index < d->map.sections_nb`, in `iotlb_to_section`, before the guest had printed anything.

@@ -122,3 +122,18 @@ duplicate being recovered. The other two served meanwhile, so that duplicate was
 
 The cause was that a duplicate gives up its identity when it stands aside, and took it back without asking. It now asks as a moved drive does, which gives the original 3 s.
 A longer wait alone would not have done, since a recovery can take any time. `duplicates::` in `replica/tests/shard` has both outcomes.
+
+### A displaced namesake ran on
+
+A model run that attacked the last change paused a server, let a clone of the same name take its drive, and woke the first. Neither ended. They cut each other's connections, and both voted as that drive.
+With another server away meanwhile, reads stalled in 32 runs of 32. The stale one also offered itself as a lone survivor, though 22 runs that aimed at a wrong answer got none.
+
+A drive learned that it was displaced from a route that put it on another shard, and namesakes have the same shards.
+
+| Option | |
+|---|---|
+| End the server if a route gives it another address | A namesake with blank drives moves the whole shard's address, so it could end a server that has lost nothing. Not built. |
+| Put the count of starts in each route | It would also cover a clone with the same address, but routes are stored, and release 2 was frozen. Not built. |
+| Such a route only makes the drive ask a manager, who compares the counts | Chosen. The answer already said so, and an enrolled drive ignored it. |
+
+Reading found a second way for both to run: two that start together can count the same start. Managers now tell them apart by their media, and the loser counts another as an outdated drive.

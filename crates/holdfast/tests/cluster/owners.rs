@@ -154,7 +154,7 @@ fn a_server_that_wakes_to_find_a_namesake_in_its_place_ends() -> Result<()> {
         cluster.wait_healthy()
     };
     cluster.stop(&["server2"])?;
-    // This needs the original, so it has enrolled afterwards.
+    // This is saved only once the original has enrolled.
     let uri: Uri = cluster.run("volume uri disk")?.trim().parse()?;
     save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
     cluster.start(&["server2"])?;

@@ -15,7 +15,7 @@ About one fresh seed in 15,000 said that "a group doubts its last writes without
 It demanded a torn write of every drive that the record awaits now. Both copies had one, and the witness had none. But no write of config 2 waited for that witness, so its journal shows nothing.
 
 Each missing drive now needs a config that awaited it, and in which every awaited drive that answers was torn or harmed. That config may be no older than the last epoch that any running drive has begun.
-This replaces the exception for successors. It is stricter in two ways: the missing drive must have been awaited, and a sound drive that has been dropped since counts against the doubt.
+This replaces the exception for successors. It is stricter in that the missing drive must have been awaited. Like the old check, it is looser than L3: it accepts a config in which no epoch began, and a tear in any group of a drive.
 
 `a_witness_that_was_named_after_the_doubted_write_need_not_be_torn` fails with the old check. `a_doubt_has_no_cause_if_a_copy_that_the_write_waited_for_is_sound` shows that the new one can fail.
 Seed 5030900029 of `succession` also fails with the old check and passes with the new. It was not traced. `simulate-fleet` has its own version, which still goes by the present record.

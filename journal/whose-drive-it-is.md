@@ -136,4 +136,13 @@ A drive learned that it was displaced from a route that put it on another shard,
 | Put the count of starts in each route | It would also cover a clone with the same address, but routes are stored, and release 2 was frozen. Not built. |
 | Such a route only makes the drive ask a manager, who compares the counts | Chosen. The answer already said so, and an enrolled drive ignored it. |
 
+**That was not enough, and a second model run lost data with it,** in four runs of four. One server died, the second paused, and a clone with its very address saved writes with the third.
+Both died, and the second woke. No route had changed and it had never restarted, so it passed for a lone survivor, served older data and overruled the third. The build before did the same at any address.
+
+A copy can act alone only through a lease or a proposal. Both now carry their author's count of starts, and a manager refuses them if it has counted a later one. It tells that drive to enrol again, which ends its server.
+The rule about addresses stays, since it ends the stall sooner.
+
+What is left: a proposal is checked against the manager's mirror, and its swap does not guard the drive's record. So a manager that has missed the clone's whole start could accept one, if the group's config has not changed since.
+Leases wait for a current mirror. Two clones that start together can also both end, as in 4 runs of 24.
+
 Reading found a second way for both to run: two that start together can count the same start. Managers now tell them apart by their media, and the loser counts another as an outdated drive.

@@ -13,6 +13,7 @@ use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, GroupRecord, ManagerId, Proposal, Route, ServerId, ShardId};
 use holdfast_runtime::{ClusterFile, Incoming, Reactor};
 use holdfast_trust::Role;
+use holdfast_wire::control::Author;
 use holdfast_wire::control::*;
 use holdfast_wire::{Message, Outgoing};
 
@@ -208,7 +209,7 @@ impl StandIn {
             groups: Vec::new(),
         });
         let requests: Vec<_> =
-            enrolments.map(ToManager::Enrol).chain(proposals.map(ToManager::Propose)).collect();
+            enrolments.map(ToManager::Enrol).chain(proposals.map(proposing)).collect();
         let latest = self.pongs.into_iter().max().unwrap_or_default();
         let alive: Vec<_> = (0..3).filter(|&n| latest - self.pongs[n] < ASK_EVERY / 2).collect();
         self.turn += 1;
@@ -274,4 +275,9 @@ impl StandIn {
     fn send_to_all(&mut self, message: Message) {
         (0..3).for_each(|manager| self.send(ManagerId(manager), message.clone()));
     }
+}
+
+fn proposing(proposals: Vec<Proposal>) -> ToManager {
+    let sign = |it: Proposal| (Author { drive: it.primary, starts: u64::MAX }, it);
+    ToManager::Propose(proposals.into_iter().map(sign).collect())
 }

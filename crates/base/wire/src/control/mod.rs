@@ -32,10 +32,10 @@ pub enum ToManager {
     Lateness(LatenessReport),
     /// The outcome arrives as routes in `Orders`: pushed to every member's shard if a proposal is
     /// accepted, and sent to the proposer if it is outdated. Guests are waiting for this.
-    Propose(Vec<Proposal>),
+    Propose(Vec<(Author, Proposal)>),
     /// Likewise, but it would leave two copies with no witness, because no standby will do. A manager that
     /// knows of other drives only makes those standbys too, so that the proposer can ask them.
-    ProposeUnwitnessed(Proposal),
+    ProposeUnwitnessed(Author, Proposal),
     /// From a lone survivor that wants to answer reads, to every manager. Most must grant it.
     AskLease(LeaseRequest),
     /// From a primary that too few managers have sent its group's last drop, to every manager. The
@@ -153,9 +153,17 @@ pub struct Unchanged {
     pub volumes: Vec<VolumeId>,
 }
 
+/// Who asks on a group's behalf. Managers refuse it once a later start of that drive has been counted,
+/// since whatever made that start may have taken writes in its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    pub drive: DriveId,
+    pub starts: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseRequest {
-    pub drive: DriveId,
+    pub author: Author,
     pub group: GroupId,
     pub config: u32,
     pub nonce: u64,

@@ -35,8 +35,8 @@ pub struct Orders {
     pub must_note: Vec<DriveId>,
     /// As of `versions`. A drive keeps them before it notes anything.
     pub posted: Box<PostedDeletes>,
-    /// Drives that are up although the map lacks them, and must enrol again. A blank drive can have
-    /// enrolled in an emptied etcd, which leaves it no version to show that.
+    /// Drives that must enrol again, since the map lacks them or has a later start. A blank drive can
+    /// have enrolled in an emptied etcd, which leaves it no version to show that.
     pub unknown_drives: Vec<DriveId>,
     /// Managers may yet make room by purging something, so a drive that runs out lets writes wait for a while.
     pub has_trash: bool,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Proposal, ShardId};
+use holdfast_wire::control::Author;
 
 const PAUSE_PER_PROPOSAL: Duration = Duration::from_micros(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
@@ -20,15 +21,15 @@ const ENOUGH: usize = 100;
 
 #[derive(Default)]
 pub struct Proposals {
-    waiting: Vec<(ShardId, Proposal)>,
+    waiting: Vec<(ShardId, Author, Proposal)>,
     /// How many the present burst has had before those.
     burst: u32,
     taken_at: Time,
 }
 
 impl Proposals {
-    pub fn push(&mut self, from: ShardId, proposal: Proposal) {
-        self.waiting.push((from, proposal));
+    pub fn push(&mut self, from: ShardId, author: Author, proposal: Proposal) {
+        self.waiting.push((from, author, proposal));
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -36,7 +37,7 @@ impl Proposals {
         (!self.waiting.is_empty()).then_some(self.taken_at + pause)
     }
 
-    pub fn take_due(&mut self, now: Time) -> Vec<(ShardId, Proposal)> {
+    pub fn take_due(&mut self, now: Time) -> Vec<(ShardId, Author, Proposal)> {
         if self.wake_at().is_none_or(|due| now < due) && self.waiting.len() < ENOUGH {
             return Vec::new();
         }
@@ -59,9 +60,10 @@ mod tests {
         let (group, primary) = (GroupId(0), DriveId(1));
         let proposal =
             Proposal { group, config: 1, primary, counted, witnesses, close_vote: false };
+        let author = Author { drive: primary, starts: 1 };
         let is_taken = |&ms: &u64| {
             (0..2).for_each(|_| {
-                proposals.push(ShardId { server: ServerId(1), index: 0 }, proposal.clone())
+                proposals.push(ShardId { server: ServerId(1), index: 0 }, author, proposal.clone())
             });
             !proposals.take_due(Time(0) + Duration::from_millis(ms)).is_empty()
         };

@@ -1,7 +1,9 @@
 //! A drive that was copied to another medium takes its original's place only if no group needs that.
 
-use holdfast_wire::control::{Medium, Standing};
+use holdfast_map::Endpoint;
+use holdfast_wire::control::{Author, LeaseRequest, Medium, Standing, ToManager};
 
+use crate::map::without;
 use crate::world::World;
 
 fn standing_of_a_duplicate(others_run: bool) -> Standing {
@@ -32,5 +34,25 @@ fn of_two_media_that_count_the_same_start_the_second_is_told_so() {
         (bay.medium, bay.known_starts) = (medium, None);
         world.run(2);
         assert_eq!(world.servers[0].bays[0].standing, expected);
+    }
+}
+
+#[test]
+fn an_earlier_start_of_a_drive_gets_no_lease_and_changes_no_group() {
+    let mut world = World::healthy(3, 3, 1);
+    let record = world.groups().remove(0);
+    let (drive, group, config) = (record.primary, record.id, record.config);
+    let server = world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+    let from = Endpoint::Shard(world.servers[server].id);
+    let latest = world.servers[server].bays[0].starts;
+    for starts in [latest - 1, latest] {
+        let author = Author { drive, starts };
+        let lease = LeaseRequest { author, group, config, nonce: 1 };
+        (0..3).for_each(|manager| world.tell(manager, from, ToManager::AskLease(lease)));
+        world.run(1);
+        assert_eq!(world.servers[server].may_read_alone(group), starts == latest);
+        world.tell(0, from, ToManager::Propose(vec![(author, without(&record, 1))]));
+        world.run(1);
+        assert_eq!(world.groups()[0].config > config, starts == latest);
     }
 }

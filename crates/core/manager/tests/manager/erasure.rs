@@ -3,9 +3,9 @@
 use holdfast_block::{DriveId, Epoch, GroupId, Version};
 use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request, Response};
 use holdfast_map::{Endpoint, Overruled, Proposal};
-use holdfast_wire::control::{CopyState, DriveState, Loss, ToManager};
+use holdfast_wire::control::{CopyState, DriveState, Loss};
 
-use crate::server::Bay;
+use crate::server::{Bay, proposing};
 use crate::snapshots::{delete, run, take};
 use crate::world::{GRACE_S, World, assert_notes, assert_says, create};
 
@@ -146,7 +146,7 @@ fn find_the_group_behind(world: &mut World) -> (DriveId, u32) {
     let drop = Proposal { group: group.id, config, primary, counted, witnesses, close_vote: true };
     (world.script.slow_catch_up, world.script.uncounted_say) = (true, Some(CopyState::LeftAlone));
     let shard = world.servers.iter().find(|it| it.bays[0].drive == primary).unwrap().id;
-    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![drop]));
+    world.tell(0, Endpoint::Shard(shard), proposing(vec![drop]));
     world.run(3);
     (ahead, config)
 }
@@ -191,7 +191,7 @@ fn drop_a_copy_before_a_merge(world: &mut World) -> (GroupId, usize) {
     let drop = Proposal { group: id, config, primary, counted, witnesses, close_vote: true };
     let server_of = |drive| world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
     let (shard, away) = (world.servers[server_of(primary)].id, server_of(old));
-    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![drop]));
+    world.tell(0, Endpoint::Shard(shard), proposing(vec![drop]));
     (id, away)
 }
 
@@ -256,7 +256,7 @@ fn a_standby_that_was_a_witness_stays_listed_until_three_copies_serve() {
         let counted = first(&world).counted().filter(|&it| it != absent).collect();
         let proposal =
             Proposal { group: GroupId(0), config, primary, counted, witnesses, close_vote: true };
-        world.tell(0, Endpoint::Shard(world.servers[0].id), ToManager::Propose(vec![proposal]));
+        world.tell(0, Endpoint::Shard(world.servers[0].id), proposing(vec![proposal]));
         world.run(2);
     }
     assert!(first(&world).may_hold_blocks(witness) && !first(&world).is_witness(witness));

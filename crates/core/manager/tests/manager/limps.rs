@@ -5,6 +5,7 @@ use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, Proposal, RackId};
 use holdfast_wire::control::{Headroom, ToManager};
 use holdfast_wire::lateness::{Lateness, LatenessReport, Stage};
 
+use crate::server::latest_start;
 use crate::world::{GRACE_S, World, assert_says};
 
 const QUICK: Stage = Stage { took: [0; 6], late: [0; 6] };
@@ -497,7 +498,11 @@ fn a_limping_drive_is_offered_as_the_witness_of_last_resort() {
     let (counted, witnesses) = ([primary].into_iter().chain(others.take(1)).collect(), Vec::new());
     let drop = Proposal { group, config, primary, counted, witnesses, close_vote: false };
     let from = world.servers.iter().find(|it| it.bays[0].drive == primary).unwrap().id;
-    world.tell(0, Endpoint::Shard(from), ToManager::ProposeUnwitnessed(drop));
+    world.tell(
+        0,
+        Endpoint::Shard(from),
+        ToManager::ProposeUnwitnessed(latest_start(drop.primary), drop),
+    );
     (0..5).for_each(|_| world.tick());
     let offered = world.groups().into_iter().find(|it| it.id == group).unwrap();
     assert!(offered.standbys.contains(&limper), "writes reach only two drives: {offered:?}");

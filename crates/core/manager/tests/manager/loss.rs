@@ -10,7 +10,7 @@ use holdfast_wire::control::{
 };
 
 use crate::old_maps::{restart_managers, set_up};
-use crate::server::Bay;
+use crate::server::{Bay, proposing};
 use crate::volumes::{attach, lane, start};
 use crate::world::{GRACE_S, World, assert_says, create};
 
@@ -233,7 +233,7 @@ fn nothing_is_decided_while_a_witness_is_starting() {
         }
     }
     let shard = world.servers.iter().find(|it| it.bays[0].drive == survivor).unwrap().id;
-    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![proposal]));
+    world.tell(0, Endpoint::Shard(shard), proposing(vec![proposal]));
     world.run(5);
     assert!(world.groups()[0].is_witness(witness));
 
@@ -350,7 +350,7 @@ fn leave_an_old_copy_and_a_witness(world: &mut World) -> [usize; 2] {
     let (group, config, primary, witnesses) = (group.id, group.config, counted[0], vec![witness]);
     let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: true };
     let shard = world.servers[servers[0]].id;
-    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![proposal]));
+    world.tell(0, Endpoint::Shard(shard), proposing(vec![proposal]));
     world.run(5);
     assert!(world.groups()[0].is_witness(witness));
     assert!(world.status(0).stalled_groups.is_empty(), "a copy that is cut off speaks for nobody");
@@ -423,7 +423,7 @@ fn an_old_copy_is_waited_for_beside_a_witness_that_has_been_relieved() {
         let (group, config, primary) = (group.id, world.groups()[0].config, counted[0]);
         let counted = counted.clone();
         let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: true };
-        world.tell(0, Endpoint::Shard(world.servers[first].id), ToManager::Propose(vec![proposal]));
+        world.tell(0, Endpoint::Shard(world.servers[first].id), proposing(vec![proposal]));
         world.run(2);
     }
     world.servers[second].up = false;
@@ -694,7 +694,7 @@ fn a_witness_that_is_away_is_overruled_like_a_copy() {
     let drop = Proposal { group: group.id, config, primary, counted, witnesses, close_vote: true };
     world.script.slow_catch_up = true;
     let shard = world.servers.iter().find(|it| it.bays[0].drive == primary).unwrap().id;
-    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![drop]));
+    world.tell(0, Endpoint::Shard(shard), proposing(vec![drop]));
     world.run(2);
     let stall = Stall::TooFewVotes { voters: vec![primary], outdated: vec![], missing: vec![] };
     world.script.primaries_say = Some(CopyState::Stalled(stall));

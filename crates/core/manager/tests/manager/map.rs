@@ -8,7 +8,7 @@ use holdfast_wire::control::{GatewayInfo, LaneReport, ToManager};
 use holdfast_wire::{Message, Node};
 
 use crate::etcd::Etcd;
-use crate::server::Bay;
+use crate::server::{Bay, proposing};
 use crate::volumes::lane;
 use crate::world::{ManagerNode, World, assert_says, create};
 
@@ -24,8 +24,8 @@ fn of_two_rival_proposals_one_wins_and_the_rest_of_the_batch_goes_through() {
     world.script.slow_catch_up = true;
     let (before, revision) = (world.groups(), world.etcd.revision());
     let from = Endpoint::Shard(world.servers[0].id);
-    world.tell(0, from, ToManager::Propose(vec![without(&before[0], 1)]));
-    world.tell(1, from, ToManager::Propose(before.iter().map(|g| without(g, 2)).collect()));
+    world.tell(0, from, proposing(vec![without(&before[0], 1)]));
+    world.tell(1, from, proposing(before.iter().map(|g| without(g, 2)).collect()));
     world.tick();
     assert_eq!(world.etcd.revision(), revision + 2);
     world.tick();

@@ -12,7 +12,7 @@ use crate::announcements::try_to_start;
 use crate::etcd::Etcd;
 use crate::intents::{assert_waits, snapshot};
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
-use crate::server::Bay;
+use crate::server::{Bay, proposing};
 use crate::snapshots::{clone, run};
 use crate::volumes::{attach, grants, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
@@ -154,7 +154,7 @@ fn a_running_manager_writes_nothing_to_an_etcd_that_is_swapped_beneath_it() {
     world.tell(
         2,
         Endpoint::Shard(world.servers[0].id),
-        ToManager::Propose(vec![crate::map::without(&group, 1)]),
+        proposing(vec![crate::map::without(&group, 1)]),
     );
     world.run(3);
     assert_eq!(world.etcd.version(), version);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, Epoch, GroupId, Version, VolumeId};
 use holdfast_map::{GroupRecord, KnownVersions, Proposal, Route, ServerId, ShardId};
+use holdfast_wire::control::Author;
 use holdfast_wire::control::*;
 
 pub const DRIVE_BLOCKS: u64 = 1 << 20;
@@ -346,7 +347,7 @@ impl Server {
         let counted = self.routes.values().filter(|route| route.record.counted().any(is_ours));
         let proposals = counted.filter_map(|route| proposal(&route.record, working, script));
         let ours = |proposal: &Proposal| self.working().any(|drive| drive == proposal.primary);
-        requests.push(ToManager::Propose(proposals.filter(ours).collect()));
+        requests.push(proposing(proposals.filter(ours).collect()));
         requests
     }
 
@@ -510,4 +511,12 @@ fn state(
     } else {
         CopyState::Following
     }
+}
+
+pub fn latest_start(drive: DriveId) -> Author {
+    Author { drive, starts: u64::MAX }
+}
+
+pub fn proposing(proposals: Vec<Proposal>) -> ToManager {
+    ToManager::Propose(proposals.into_iter().map(|it| (latest_start(it.primary), it)).collect())
 }

@@ -13,7 +13,7 @@ use crate::etcd::Etcd;
 use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::old_maps::{restart_managers, set_up};
-use crate::server::Server;
+use crate::server::{Server, latest_start, proposing};
 use crate::volumes::{attach, start};
 use crate::world::{GRACE_S, ManagerNode, World, assert_says, create};
 
@@ -141,7 +141,7 @@ fn the_reports_that_end_a_split_do_not_release_a_survivor() {
         let (counted, witnesses) = (it.counted().collect(), it.witnesses().collect());
         let done = Proposal { group, config, primary, counted, witnesses, close_vote: true };
         let from = Endpoint::Shard(world.servers[server(primary)].id);
-        world.tell(0, from, ToManager::Propose(vec![done]));
+        world.tell(0, from, proposing(vec![done]));
     }
     world.run(1);
     assert_that_none_has_parted(&world, &before, &theirs);
@@ -194,7 +194,12 @@ pub fn may_read_alone(
     for manager in managers {
         let config =
             world.managers[manager].core.groups().find(|it| it.id == group).unwrap().config;
-        let request = ToManager::AskLease(LeaseRequest { drive, group, config, nonce: 1 });
+        let request = ToManager::AskLease(LeaseRequest {
+            author: latest_start(drive),
+            group,
+            config,
+            nonce: 1,
+        });
         world.tell(manager, Endpoint::Shard(world.servers[server(drive)].id), request);
     }
     world.run(1);
@@ -326,7 +331,7 @@ fn propose(
     let (counted, witnesses) = (counted.to_vec(), witnesses.to_vec());
     let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
     let from = Endpoint::Shard(world.servers[server(primary)].id);
-    world.tell(manager, from, ToManager::Propose(vec![proposal]));
+    world.tell(manager, from, proposing(vec![proposal]));
 }
 
 pub fn lose_manager(world: &mut World, number: usize) {
@@ -488,7 +493,7 @@ fn a_change_goes_on_with_the_answer_that_rules_out_a_fork() {
     let (counted, witnesses) = (vec![survivor, third], Vec::new());
     let done = Proposal { group, config, primary: survivor, counted, witnesses, close_vote: true };
     let from = Endpoint::Shard(world.servers[server(survivor)].id);
-    world.tell(0, from, ToManager::Propose(vec![done]));
+    world.tell(0, from, proposing(vec![done]));
     pass(&mut world);
     assert!(world.groups()[0].unannounced, "the servers alone rule out no fork");
 

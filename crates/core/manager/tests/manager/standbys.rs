@@ -6,6 +6,7 @@ use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::Node;
 use holdfast_wire::control::ToManager;
 
+use crate::server::{latest_start, proposing};
 use crate::world::{World, assert_says};
 
 /// In these worlds, server `n` stands in rack `n % racks`.
@@ -80,7 +81,7 @@ fn a_drop_without_a_witness_is_accepted_only_once_other_drives_have_been_offered
         let GroupRecord { id: group, config, primary, .. } = world.groups().remove(0);
         let (counted, witnesses) = (counted.clone(), Vec::new());
         let drop = Proposal { group, config, primary, counted, witnesses, close_vote: false };
-        world.tell(0, from, ToManager::ProposeUnwitnessed(drop));
+        world.tell(0, from, ToManager::ProposeUnwitnessed(latest_start(drop.primary), drop));
         (0..5).for_each(|_| world.tick());
         world.groups().remove(0)
     });
@@ -129,7 +130,7 @@ fn propose_witnesses(world: &mut World, witnesses: Vec<DriveId>) {
     let counted = record.counted().collect();
     let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
     let from = Endpoint::Shard(world.servers[server_of(world, primary)].id);
-    world.tell(0, from, ToManager::Propose(vec![proposal]));
+    world.tell(0, from, proposing(vec![proposal]));
     world.run(2);
     assert!(world.groups()[0].config > config);
 }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use holdfast_block::{DriveId, Time, VolumeId};
 use holdfast_map::{Endpoint, KnownVersions, LaneId, ManagerId, Proposal, ShardId};
 use holdfast_wire::catalog::{Answer, Inquiry, Saved};
-use holdfast_wire::control::ToManager;
+use holdfast_wire::control::{Author, ToManager};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals};
 use holdfast_wire::peer::Envelope;
 use holdfast_wire::stream::{Reply, StreamId, ToLane};
@@ -19,7 +19,7 @@ pub struct Post {
     pub outgoing: VecDeque<Outgoing>,
     pub local: VecDeque<Envelope>,
     /// Collected, so that one failure makes one message for each manager. Each with its turn.
-    pub proposals: Vec<(usize, Proposal)>,
+    pub proposals: Vec<(usize, (Author, Proposal))>,
     /// For whichever manager answers best.
     pub for_manager: Vec<ToManager>,
     /// For every manager, since any of them may be waiting.

@@ -76,7 +76,8 @@ impl ConfigProposal {
         let waited = cx.now() - *self.first.get_or_insert(cx.now());
         self.again_at = cx.now() + cx.repeat_after(cx.timing().heartbeat, waited);
         if is_unwitnessed(&cx.route.record, &proposal) {
-            cx.shared.post.for_manager.push(ToManager::ProposeUnwitnessed(proposal));
+            let request = ToManager::ProposeUnwitnessed(cx.author(), proposal);
+            cx.shared.post.for_manager.push(request);
         } else {
             cx.propose(proposal, waited);
         }

@@ -143,9 +143,10 @@ impl Enrolment {
         let is_outdated = is_outdated || has_lost_a_tie;
         let site = routes.iter().find_map(|it| it.site(self.form.drive));
         let is_namesake = site.is_some_and(|it| it.shard.server == shared.post.me.server);
+        let is_displaced = standing == Standing::Displaced || known_starts > store.starts();
         match self.step {
             // Routes cannot show this, since namesakes have the same shards.
-            _ if self.is_done() && is_namesake && standing == Standing::Displaced => {
+            _ if self.is_done() && is_namesake && is_displaced => {
                 self.step = Step::StandingAside(Aside::NamesakeHasStarted);
             }
             Step::Enrolled | Step::RaisingAgain(_) => {}

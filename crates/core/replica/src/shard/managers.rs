@@ -8,11 +8,13 @@ use std::mem::take;
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ManagerId, Proposal, RackId};
 use holdfast_wire::Message;
-use holdfast_wire::control::{Report, ToManager};
+use holdfast_wire::control::{Author, Report, ToManager};
 use holdfast_wire::notice::Notice;
 
 use crate::config::Timing;
 use crate::context::Shared;
+
+type InTurn = (usize, (Author, Proposal));
 
 pub struct Managers {
     /// Each with the sending time of the last ping that it answered.
@@ -24,7 +26,7 @@ pub struct Managers {
     reported: Option<Time>,
     /// The proposals of the last heartbeat, with when each was sent, to whom, and its turn. They go to
     /// another manager as soon as theirs seems to be gone.
-    proposed: Vec<(Time, ManagerId, (usize, Proposal))>,
+    proposed: Vec<(Time, ManagerId, InTurn)>,
 }
 
 impl Managers {
@@ -188,7 +190,7 @@ mod tests {
         let (group, counted, witnesses) = (GroupId(1), vec![A, B], Vec::new());
         let proposal =
             Proposal { group, config: 1, primary: A, counted, witnesses, close_vote: false };
-        shared.post.proposals.push((1, proposal));
+        shared.post.proposals.push((1, (Author { drive: A, starts: 1 }, proposal)));
         assert_eq!(proposed_to(&mut managers, &mut shared), [Endpoint::Manager(IDS[1])]);
         (managers, shared)
     }

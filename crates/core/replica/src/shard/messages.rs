@@ -155,7 +155,9 @@ impl Shard {
                         versions,
                     );
                 }
-                FromManager::Lease { request, versions, vote } if request.drive == open.id() => {
+                FromManager::Lease { request, versions, vote }
+                    if request.author.drive == open.id() =>
+                {
                     open.handle_lease(&mut self.shared, (from, *vote), request, versions);
                 }
                 FromManager::Claimed { nonce, drive } if *drive == open.id() => {

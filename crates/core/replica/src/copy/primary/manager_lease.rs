@@ -34,8 +34,8 @@ impl ManagerLease {
             since: cx.now(),
             granted_by: BTreeMap::new(),
         });
-        let (drive, group, config) = (cx.me(), cx.group(), cx.route.record.config);
-        let request = LeaseRequest { drive, group, config, nonce };
+        let (author, group, config) = (cx.author(), cx.group(), cx.route.record.config);
+        let request = LeaseRequest { author, group, config, nonce };
         cx.shared.post.for_manager.push(ToManager::AskLease(request));
     }
 

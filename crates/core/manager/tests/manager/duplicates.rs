@@ -39,20 +39,25 @@ fn of_two_media_that_count_the_same_start_the_second_is_told_so() {
 
 #[test]
 fn an_earlier_start_of_a_drive_gets_no_lease_and_changes_no_group() {
-    let mut world = World::healthy(3, 3, 1);
-    let record = world.groups().remove(0);
-    let (drive, group, config) = (record.primary, record.id, record.config);
-    let server = world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
-    let from = Endpoint::Shard(world.servers[server].id);
-    let latest = world.servers[server].bays[0].starts;
-    for starts in [latest - 1, latest] {
-        let author = Author { drive, starts };
-        let lease = LeaseRequest { author, group, config, nonce: 1 };
-        (0..3).for_each(|manager| world.tell(manager, from, ToManager::AskLease(lease)));
-        world.run(1);
-        assert_eq!(world.servers[server].may_read_alone(group), starts == latest);
-        world.tell(0, from, ToManager::Propose(vec![(author, without(&record, 1))]));
-        world.run(1);
-        assert_eq!(world.groups()[0].config > config, starts == latest);
+    for (behind, asks_for_lease) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut world = World::healthy(3, 3, 1);
+        let record = world.groups().remove(0);
+        let (drive, group, config) = (record.primary, record.id, record.config);
+        let server = world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+        let from = Endpoint::Shard(world.servers[server].id);
+        let author = Author { drive, starts: world.servers[server].bays[0].starts - behind };
+        let is_granted = if asks_for_lease {
+            let lease = LeaseRequest { author, group, config, nonce: 1 };
+            (0..3).for_each(|manager| world.tell(manager, from, ToManager::AskLease(lease)));
+            world.run(1);
+            world.servers[server].may_read_alone(group)
+        } else {
+            let proposal = without(&record, 1);
+            world.tell(0, from, ToManager::Propose(vec![(author, proposal.clone())]));
+            (0..2).for_each(|_| world.tick());
+            let after = world.groups().remove(0);
+            after.counted().all(|it| proposal.counted.contains(&it))
+        };
+        assert_eq!(is_granted, behind == 0, "lease: {asks_for_lease}");
     }
 }

@@ -669,4 +669,6 @@ The machine was never quiet: its load was 115 to 290 on 32 cores. No failure tha
 **A seed.** One of 19,035 fresh seeds failed before the last changes. Both answering copies doubted their last write and the third was gone, so the group's wait follows the rule.
 The simulator also demanded a torn write of witnesses that were named later. [Tracing another such seed](bug-doubt-outlasts-a-replaced-drive.md) confirmed that, and found a stall.
 
+Seed 51000012383 asked for `status` 0.26 s after the manager had regained etcd. A guest had waited for 30 s, and was not named. We did not find out whether the next answer would have named it.
+
 **QEMU.** Its assertion was `section_index < d->map.sections_nb`, in `iotlb_to_section`, before the guest had printed anything.

@@ -670,5 +670,7 @@ The machine was never quiet: its load was 115 to 290 on 32 cores. No failure tha
 The simulator also demanded a torn write of witnesses that were named later. [Tracing another such seed](bug-doubt-outlasts-a-replaced-drive.md) confirmed that, and found a stall.
 
 Seed 51000012383 asked for `status` 0.26 s after the manager had regained etcd. A guest had waited for 30 s, and was not named. We did not find out whether the next answer would have named it.
+That manager had started behind a partition, and its pause between loads had grown so long that it noticed the end only 25 s later.
+In seed 52000005522, managers refused a `trust-survivor` just as a drive regained power. Those two are the failures among 27,673 seeds, from 32 minutes on 24 cores around the fix for namesakes. Both fail without it too.
 
 **QEMU.** Its assertion was `section_index < d->map.sections_nb`, in `iotlb_to_section`, before the guest had printed anything.

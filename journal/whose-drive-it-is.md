@@ -145,4 +145,10 @@ The rule about addresses stays, since it ends the stall sooner.
 What is left: a proposal is checked against the manager's mirror, and its swap does not guard the drive's record. So a manager that has missed the clone's whole start could accept one, if the group's config has not changed since.
 Leases wait for a current mirror. Two clones that start together can also both end, as in 4 runs of 24.
 
+A third model run repeated the old attacks: none of 14 runs read older data. In three more, `trust-survivor` then brought back every saved block. It made no new attack, and raised three doubts by reading, which are untested:
+
+- A stale process that needs no lease or proposal runs on, and still votes. It should lose that vote as an old image does.
+- An original that pauses just as it counts a further start could reach its clone's count.
+- A rebuild of the map that never hears of the clone takes the stale count.
+
 Reading found a second way for both to run: two that start together can count the same start. Managers now tell them apart by their media, and the loser counts another as an outdated drive.

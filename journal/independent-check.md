@@ -652,15 +652,16 @@ A model that had written none of the code brought the list of promises up to dat
 |---|---|--:|--:|
 | `99a67847` | The 222 old stories | 244 | 6 |
 | `99a67847` | The new ones, as they were written | 69 | 4 |
-| `8ad36188`, the release's product | Every story once | 236 | 2 |
+| `8ad36188` | Every story once | 236 | 2 |
 | `8ad36188` | `bulk-beside-commits`, seed 2 | 18 | 0 |
+| `615ac9cf`, the release's product | Every story once | 236 | 1 |
 
-The machine was never quiet: its load was 115 to 290 on 32 cores. No failure that we read had wrong data.
+Only the last row had the machine to itself. Otherwise its load was 115 to 290 on 32 cores. No failure that we read had wrong data.
 
-- `survivor-dies-as-a-copy-is-counted` failed on both builds. It is a known issue.
+- `survivor-dies-as-a-copy-is-counted` failed on every build. It is a known issue.
 - Three stories were out of date, and one timed out. Two runs failed from mistakes in the new `evacuation`.
 - `drives-change-racks` found a write in only two racks. It scans the drives one by one, and a copy was probably moving: the third rack alone then gave everything back.
-- `two-releases` left its unoptimised next build out as limping. It has passed only with `--light-load`, and the last pass lacked that build.
+- `two-releases` left its unoptimised next build out as limping. It passed on the quiet machine.
 - One failure's logs were deleted unread, so we do not know what broke. By elimination it was `bulk-beside-commits`. That story failed again in the last pass:
   it sent SIGHUP to a gateway 12 ms after starting it, which ended the gateway before it had logged anything. The first failure may have been the same.
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::Writer;
 use crate::envelope::{self, Digest, Fault};
+use crate::parallel::until_error;
 use crate::{Key, Series};
 
 /// A part ends once it has this much data, or this many pieces.
@@ -48,40 +49,47 @@ impl Piece {
 pub(crate) struct Batch {
     extents: Vec<Extent>,
     data: Vec<u8>,
-    /// Of its last piece.
-    pub end: u64,
+    /// From the end of the batch before it to the end of its own last piece.
+    span: Range<u64>,
 }
 
 impl Batch {
     /// Its index, its sealed data, and how long that was before.
-    pub fn seal(self, key: Option<&Key>, span: Range<u64>) -> (Index, Vec<u8>, usize) {
+    pub fn seal(self, key: Option<&Key>) -> (Index, Vec<u8>, usize) {
         let body = envelope::seal(key, &self.data);
-        let index = Index { span, extents: self.extents, data_digest: envelope::digest_of(&body) };
+        let index = Index {
+            span: self.span,
+            extents: self.extents,
+            data_digest: envelope::digest_of(&body),
+        };
         assert!(index.ranges().is_some(), "it could not be read back");
         (index, body, self.data.len())
     }
 }
 
+/// Only this gives a batch its span, and it ends at the first error. So a batch holds every piece in its span.
 pub(crate) fn batches(
+    mut reached: u64,
     pieces: impl Iterator<Item = Result<Piece>>,
 ) -> impl Iterator<Item = Result<Batch>> {
     let mut pieces = pieces.fuse();
     let mut next = move || {
-        let data = Vec::with_capacity(PART_BYTES + PART_BYTES / 4);
-        let mut batch = Batch { extents: Vec::new(), data, end: 0 };
-        while batch.data.len() < PART_BYTES
-            && batch.extents.len() < PART_PIECES
+        let (mut extents, mut last_end) = (Vec::new(), 0);
+        let mut data = Vec::with_capacity(PART_BYTES + PART_BYTES / 4);
+        while data.len() < PART_BYTES
+            && extents.len() < PART_PIECES
             && let Some(piece) = pieces.next().transpose()?
         {
-            let (Range { start, end }, data) = (piece.range(), piece.data());
-            let gap = start as i64 - batch.end as i64;
-            batch.extents.push(Extent { gap, length: end - start, has_data: !data.is_empty() });
-            batch.data.extend_from_slice(data);
-            batch.end = end;
+            let (Range { start, end }, bytes) = (piece.range(), piece.data());
+            let gap = start as i64 - last_end as i64;
+            extents.push(Extent { gap, length: end - start, has_data: !bytes.is_empty() });
+            data.extend_from_slice(bytes);
+            last_end = end;
         }
-        Ok((!batch.extents.is_empty()).then_some(batch))
+        let span = std::mem::replace(&mut reached, last_end)..last_end;
+        Ok((!extents.is_empty()).then_some(Batch { extents, data, span }))
     };
-    std::iter::from_fn(move || next().transpose())
+    until_error(std::iter::from_fn(move || next().transpose()))
 }
 
 /// All of this is in its file's name too, which is how a backup that was cut off finds it.
@@ -104,7 +112,7 @@ pub(crate) struct Extent {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Index {
-    /// How far its backup had got before this part, and after it. Empty if `prune` wrote it.
+    /// How far its backup had got before this part, and after it. Only an unfinished backup heeds it.
     pub span: Range<u64>,
     pub extents: Vec<Extent>,
     pub data_digest: Digest,
@@ -165,9 +173,9 @@ impl Part {
         })
     }
 
-    pub fn save(series: Series, writer: Writer, span: Range<u64>, batch: Batch) -> Result<Self> {
+    pub fn save(series: Series, writer: Writer, batch: Batch) -> Result<Self> {
         let key = series.repository.key();
-        let (index, body, data_bytes) = batch.seal(key, span);
+        let (index, body, data_bytes) = batch.seal(key);
         let index = envelope::encode(key, &index);
         let part = Self::of(writer, &index, &body, data_bytes)?;
         let contents = [index, body].into_iter().map(Bytes::from).collect();

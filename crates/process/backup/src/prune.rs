@@ -191,15 +191,15 @@ impl Series<'_> {
                     }
                     _ => true,
                 });
-            let fetch = move |it: Result<(Part, _, _)>| match it
-                .and_then(|(part, index, live)| part.pieces(self, &index, live))
-            {
+            let fetch = move |(part, index, live): (Part, _, _)| part.pieces(self, &index, live);
+            let pieces = parallel::and_then(scope, sparse, fetch).flat_map(|it| match it {
                 Ok(pieces) => pieces.into_iter().map(Ok).collect(),
                 Err(error) => vec![Err(error)],
-            };
-            let batches = part::batches(parallel::map(scope, sparse, fetch).flatten());
-            parallel::map(scope, batches, move |it| Part::save(self, writer, 0..0, it?))
-                .collect::<Result<_>>()
+            });
+            parallel::and_then(scope, part::batches(0, pieces), move |it| {
+                Part::save(self, writer, it)
+            })
+            .collect::<Result<_>>()
         })?;
         // The new parts hold only live ranges, and must hide the dead ones of those that are kept.
         packed.append(&mut kept);

@@ -81,11 +81,13 @@ impl<'a> Series<'a> {
                 // An index that cannot be read leaves it unknown which older ranges are dead.
                 let parts_left =
                     (0..).zip(parts_in_use).filter(|it| it.0 >= passed || it.1.is_err());
-                let fetch = move |(number, it): (u64, Result<(Part, _, _)>)| {
-                    (number, it.and_then(|(part, index, live)| part.pieces(self, &index, live)))
+                let fetch = move |(number, (part, index, live)): (u64, (Part, _, _))| {
+                    Ok((number, part.pieces(self, &index, live)?))
                 };
-                parallel::map(scope, parts_left, fetch)
-                    .try_for_each(|(number, pieces)| take(pieces?, mark(number + 1)))
+                parallel::and_then(scope, parts_left.map(|(number, it)| Ok((number, it?))), fetch)
+                    .try_for_each(|it| {
+                        it.and_then(|(number, pieces)| take(pieces, mark(number + 1)))
+                    })
             })
         });
         restored.with_context(|| format!("cannot restore {}@{}", self.volume, backup.name()))
@@ -155,15 +157,17 @@ impl<'a> Series<'a> {
         };
         let check = |part: Part| {
             let index = part.index(self, backup.origin.size_bytes);
-            (part, index.and_then(|index| part.data(self, &index)).err())
+            let fault = index.and_then(|index| part.data(self, &index)).err();
+            Ok((part, fault.map(judge).transpose()?))
         };
         thread::scope(|scope| {
-            let checked = parallel::map(scope, parts, check);
-            checked
-                .inspect(|it| advance(it.0.stored_bytes.into()))
-                .filter_map(|it| it.1)
-                .map(judge)
-                .collect()
+            let mut faults = Vec::new();
+            for checked in parallel::map(scope, parts, check) {
+                let (part, fault) = checked?;
+                advance(part.stored_bytes.into());
+                faults.extend(fault);
+            }
+            Ok(faults)
         })
     }
 

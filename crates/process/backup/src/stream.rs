@@ -46,9 +46,7 @@ pub fn send(
     };
     write(&envelope::encode(key, &Head { id, volume: volume.to_owned(), origin }))?;
     thread::scope(|scope| {
-        for sealed in
-            parallel::map(scope, part::batches(pieces), |it| it.map(|it| it.seal(key, 0..0)))
-        {
+        for sealed in parallel::and_then(scope, part::batches(0, pieces), |it| Ok(it.seal(key))) {
             let (index, body, length) = sealed?;
             write(&envelope::encode(key, &Link { place: (id, links), index: Some(index) }))?;
             write(&body)?;
@@ -92,14 +90,15 @@ impl<'a, R: Read> Stream<'a, R> {
             index.map(|index| Ok((index, frame(&mut input)?))).transpose()
         };
         let size_bytes = head.origin.size_bytes;
-        let unseal = |link: Result<(Index, Bytes)>| {
-            let (index, body) = link?;
+        let unseal = |(index, body): (Index, Bytes)| {
             let length = index.data_bytes(size_bytes).ok_or_else(|| blame(Fault::Damaged))?;
             let data = index.unseal(key, body, length).map_err(blame)?;
             anyhow::Ok(part::pieces(&data, index.cover(&mut RangeSet::new())))
         };
         thread::scope(|scope| {
-            for pieces in parallel::map(scope, std::iter::from_fn(|| next().transpose()), unseal) {
+            for pieces in
+                parallel::and_then(scope, std::iter::from_fn(|| next().transpose()), unseal)
+            {
                 pieces?.into_iter().try_for_each(|it| it.write_with(&mut write))?;
             }
             Ok(())

@@ -3,6 +3,7 @@
 //! Invariant: a backup enters the catalog only when all its files are durable, its parts leave no gap,
 //! and it has been the unfinished one all along, so that nobody can have swept them away.
 
+use std::ops::Range;
 use std::thread;
 
 use anyhow::{Result, ensure};
@@ -69,18 +70,12 @@ impl Upload<'_> {
     where
         I: Iterator<Item = Result<Piece>>,
     {
-        let (mut parts, mut reached) = self.saved_parts()?;
+        let (mut parts, reached) = self.saved_parts()?;
         let (series, record) = (self.series, &self.record);
-        let spans = part::batches(read_from(reached)?).map(|batch| {
-            let batch = batch?;
-            assert!(reached < batch.end && batch.end <= record.origin.size_bytes);
-            anyhow::Ok((std::mem::replace(&mut reached, batch.end)..batch.end, batch))
-        });
+        let batches = part::batches(reached, self.in_order(reached, read_from(reached)?));
         thread::scope(|scope| {
-            let save = |it: Result<_>| {
-                it.and_then(|(span, batch)| Part::save(series, record.id, span, batch))
-            };
-            parallel::map(scope, spans, save).try_for_each(|part| part.map(|it| parts.push(it)))
+            parallel::and_then(scope, batches, |batch| Part::save(series, record.id, batch))
+                .try_for_each(|part| part.map(|it| parts.push(it)))
         })?;
 
         let manifest = series.save_manifest(record.id, &parts)?;
@@ -104,6 +99,19 @@ impl Upload<'_> {
         Ok(catalog.backups.into_iter().find(|it| it.id == record.id).expect("the edit is done"))
     }
 
+    fn in_order(
+        &self,
+        mut reached: u64,
+        pieces: impl Iterator<Item = Result<Piece>>,
+    ) -> impl Iterator<Item = Result<Piece>> {
+        pieces.inspect(move |piece| {
+            if let Ok(Range { start, end }) = piece.as_ref().map(Piece::range) {
+                assert!(reached <= start && end <= self.record.origin.size_bytes);
+                reached = end;
+            }
+        })
+    }
+
     /// What earlier runs saved, as far as it goes without a gap, and where on the disk it ends.
     fn saved_parts(&self) -> Result<(Vec<Part>, u64)> {
         let Self { series, record, .. } = self;
@@ -112,9 +120,11 @@ impl Upload<'_> {
             Part::from_path(record.id, path).filter(|it| u64::from(it.stored_bytes) == *bytes)
         });
         let mut found: Vec<_> = thread::scope(|scope| {
-            let span = |part: Part| Ok((part.index(*series, record.origin.size_bytes)?.span, part));
-            let spans = parallel::map(scope, whole, span);
-            spans.filter(|it| !it.as_ref().is_err_and(BadFile::is_loss)).collect::<Result<_>>()
+            let span = |part: Part| match part.index(*series, record.origin.size_bytes) {
+                Err(error) if BadFile::is_loss(&error) => Ok(None),
+                index => Ok(Some((index?.span, part))),
+            };
+            parallel::map(scope, whole, span).filter_map(Result::transpose).collect::<Result<_>>()
         })?;
         found.sort_by_key(|(span, _)| span.start);
         let (mut parts, mut reached) = (Vec::new(), 0);

@@ -204,6 +204,23 @@ fn a_backup_that_was_cut_off_resumes_at_its_first_gap() -> Result<()> {
 }
 
 #[test]
+fn a_read_that_fails_once_leaves_no_hole() -> Result<()> {
+    let (_folder, repository) = fresh(None)?;
+    let (series, mut disk) = (repository.series("db")?, Disk::filled(16 * MIB, 1));
+    let mut reads = 0;
+    let cut = disk.begin(series)?.finish(|from| {
+        Ok(disk.pieces(from).map(|piece| {
+            reads += 1;
+            if reads == 6 * MIB { Err(anyhow!("no power")) } else { piece }
+        }))
+    });
+    assert_eq!(refusal(cut), "no power");
+    expect_whole(series, &[disk.finish(&series.unfinished()?.unwrap())?])?;
+    assert_eq!(reads, 6 * MIB, "it went on with a connection that had failed");
+    Ok(())
+}
+
+#[test]
 fn any_file_that_is_damaged_is_refused_by_name() -> Result<()> {
     for key in [None, KEY] {
         let (folder, repository) = fresh(key)?;

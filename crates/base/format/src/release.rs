@@ -60,8 +60,9 @@ impl Default for Release {
 impl Release {
     pub const ONE: Self = Self(1);
     pub const TWO: Self = Self(2);
+    pub const THREE: Self = Self(3);
     /// The newest that this build knows. It can express every value.
-    pub const LATEST: Self = Self::TWO;
+    pub const LATEST: Self = Self::THREE;
 
     /// It may be later than this build knows, as a peer's can be. It then has the latest shapes here.
     pub const fn numbered(number: u8) -> Self {

@@ -313,7 +313,7 @@ mod tests {
     #[test]
     fn neighbouring_releases_speak_the_older_and_no_others_speak() {
         let build = |it: u8| Build { release: Release::numbered(it), commit: it.into() };
-        let cases = [(2, 2, Some(2)), (2, 3, Some(2)), (4, 3, Some(3)), (2, 4, None), (2, 1, None)];
+        let cases = [(3, 3, Some(3)), (3, 2, Some(2)), (3, 4, Some(3)), (3, 5, None), (2, 1, None)];
         for (dialer, acceptor, agreed) in cases {
             let first = Greeting::new(member(LANE), SHARD, false).of_build(build(dialer));
             let second = Greeting::new(member(SHARD), SHARD, false).of_build(build(acceptor));

@@ -226,7 +226,7 @@ impl World<'_> {
 
     fn start_program(&mut self, id: MachineId) {
         if self.machines[id].is_up() {
-            self.machines[id].build = self.releases.install();
+            self.machines[id].build = self.releases.install(id, self.machines[id].role);
             trace!(self, self.machines[id].name, "STARTED");
             self.track_outage();
             self.machines[id].pids.clone().for_each(|pid| self.start_process(pid));

@@ -1,19 +1,18 @@
-//! Two releases in one cluster. In every run, each start of a program installs one of them at random.
+//! Two releases in one cluster. An odd seed's is founded by the new one. An even seed's is founded by the old
+//! one's managers, and each other start of a program installs one of the two at random.
 //!
 //! Invariant: nothing is written at the new release before an operator has asked to finish the upgrade,
 //! and every message can be said in the older release of its two ends.
 
+use std::collections::BTreeSet;
+
 use holdfast_replica::Bay;
 use holdfast_wire::{Build, Message, Release};
 
-use super::{Core, Pid, World};
+use super::{Core, MachineId, Pid, Role, World};
 use crate::dice::Dice;
 
-/// Release 1 is never spoken. So until there is a release 3, it is release 2 under another number.
-pub const NEW_RELEASE: Release = match Release::LATEST {
-    Release::TWO => Release::numbered(3),
-    latest => latest,
-};
+pub const NEW_RELEASE: Release = Release::LATEST;
 const OLD_RELEASE: Release = Release::numbered(NEW_RELEASE.number() - 1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +20,7 @@ pub enum Upgrade {
     Undecided,
     /// Only the new release is installed from now on.
     Installing,
+    /// The new release may be active.
     Finishing,
 }
 
@@ -28,15 +28,18 @@ pub struct Releases {
     pub upgrade: Upgrade,
     /// Its own, so that the rest of a run is the same as if there were one release.
     dice: Dice,
+    founders: BTreeSet<MachineId>,
 }
 
 impl Releases {
     pub fn new(seed: u64) -> Self {
-        Self { upgrade: Upgrade::Undecided, dice: Dice::new(seed.rotate_left(16)) }
+        let upgrade = if seed.is_multiple_of(2) { Upgrade::Undecided } else { Upgrade::Finishing };
+        Self { upgrade, dice: Dice::new(seed.rotate_left(16)), founders: BTreeSet::new() }
     }
 
-    pub(super) fn install(&mut self) -> Build {
-        let is_old = self.upgrade == Upgrade::Undecided && self.dice.chance(0.5);
+    pub(super) fn install(&mut self, id: MachineId, role: Role) -> Build {
+        let is_founder = role == Role::Manager && self.founders.insert(id);
+        let is_old = self.upgrade == Upgrade::Undecided && (self.dice.chance(0.5) || is_founder);
         Build { release: if is_old { OLD_RELEASE } else { NEW_RELEASE }, commit: 0 }
     }
 }

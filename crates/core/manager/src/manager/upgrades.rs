@@ -1,7 +1,7 @@
 //! Who runs which release, and which one is active. docs/design/formats.md has the rules.
 //!
-//! Invariant: the active release rises only when every process is up and speaks the new one, and nothing
-//! is heard from a process that cannot speak it.
+//! Invariant: once there are groups, the active release rises only when every process is up and speaks the
+//! new one. Nothing is heard from a process that cannot speak it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ use crate::api::{Error, ErrorKind, FinishUpgrade, ProcessBuild, UpgradeStatus};
 use crate::decide::Step;
 use crate::decide::attachments::gateways;
 use crate::fleet::View;
-use crate::mirror::Record;
+use crate::mirror::{Edit, Record, Saving};
 
 const MOST_NAMED: usize = 5;
 
@@ -96,6 +96,15 @@ impl Manager {
         let newest_release = running.fold(active.number(), u8::max);
         let awaited = awaited(&processes, newest_release);
         UpgradeStatus { active_release: active.number(), newest_release, awaited, processes }
+    }
+
+    /// For the swap that founds a cluster's first groups: the newest release that all its known processes
+    /// speak. It holds no data yet, so an older process that comes later loses nothing by being refused.
+    pub(super) fn first_release(&self, view: View) -> Option<Edit> {
+        let builds = self.processes(view).into_iter().filter_map(|(.., build)| build);
+        let release = builds.map(|it| it.release).min()?;
+        (view.map.groups.is_empty() && release > view.map.decided_release())
+            .then(|| view.map.put(Record::ActiveRelease(release)).saved(Saving::Afterwards))
     }
 
     pub(super) fn finish_upgrade(

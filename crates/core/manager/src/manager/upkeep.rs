@@ -288,7 +288,9 @@ impl Manager {
             Some(first) => tracing::info!("founding {} groups from {}", batch.len(), first.id),
             None => self.upkeep.founding = None,
         }
-        batch.into_iter().map(|group| self.map.put(Record::Group(group))).reduce(Edit::and)
+        let groups = batch.into_iter().map(|group| self.map.put(Record::Group(group)));
+        let founding = groups.reduce(Edit::and)?;
+        Some(self.first_release(view).into_iter().fold(founding, Edit::and))
     }
 }
 

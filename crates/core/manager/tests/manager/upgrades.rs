@@ -1,4 +1,4 @@
-//! The rules of an upgrade from release 2 to a release 3 that has the same shapes.
+//! The rules of an upgrade from release 2 to release 3.
 
 use holdfast_manager::Config;
 use holdfast_manager::api::{FinishUpgrade, MapRebuildState, Request, Response};
@@ -22,14 +22,20 @@ fn server(world: &World, index: usize) -> Endpoint {
     Endpoint::Shard(world.servers[index].id)
 }
 
-fn upgrade_managers(world: &mut World) {
-    let config = Config { build: build(3), ..Config::default() };
-    world.managers.fill_with(|| ManagerNode::with(world.now, config.clone()));
+fn manager_of(world: &World, release: u8) -> ManagerNode {
+    ManagerNode::with(world.now, Config { build: build(release), ..Config::default() })
+}
+
+fn install_managers(world: &mut World, release: u8) {
+    world.managers = world.managers.iter().map(|_| manager_of(world, release)).collect();
 }
 
 fn all_upgraded() -> World {
     let mut world = World::new(3, 4, 1);
-    upgrade_managers(&mut world);
+    install_managers(&mut world, 2);
+    world.introduce_managers();
+    world.run_until_healthy(20);
+    install_managers(&mut world, 3);
     world.introduce_managers();
     world.run_until_healthy(20);
     let managers = (0..3).map(|it| Endpoint::Manager(ManagerId(it)));
@@ -42,6 +48,25 @@ fn all_upgraded() -> World {
 fn finish(world: &mut World, release: u8) -> Result<(), String> {
     let request = Request::FinishUpgrade(FinishUpgrade { release });
     world.call(0, request).map(drop).map_err(|it| it.message)
+}
+
+#[test]
+fn a_new_cluster_starts_at_the_newest_release_that_all_its_processes_speak() {
+    for oldest in [2, 3] {
+        let mut world = World::new(3, 4, 1);
+        install_managers(&mut world, 3);
+        world.introduce_managers();
+        let from = server(&world, 1);
+        connect(&mut world, from, oldest);
+        world.run_until_healthy(20);
+        assert_eq!(world.status(0).active_release, oldest);
+
+        lose_etcd_and_managers(&mut world);
+        world.run(5);
+        assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
+        world.run_until_healthy(20);
+        assert_eq!(world.status(0).active_release, oldest);
+    }
 }
 
 #[test]
@@ -91,7 +116,7 @@ fn an_old_build_is_served_until_the_finish_and_refused_afterwards() {
     };
     assert_eq!(ping(&mut world), [Message::Pong { sent: 5 }]);
     finish(&mut world, 3).unwrap();
-    world.managers[2] = ManagerNode::new(world.now);
+    world.managers[2] = manager_of(&world, 2);
     world.run(5);
     assert_eq!(ping(&mut world), [Message::Notice(Notice::Unspoken(build(3).release))]);
     let unspoken = [1, 2].map(|it| world.managers[it].core.unspoken_release());
@@ -103,7 +128,7 @@ fn the_active_release_survives_a_rebuild_of_the_map() {
     let mut world = all_upgraded();
     finish(&mut world, 3).unwrap();
     lose_etcd_and_managers(&mut world);
-    upgrade_managers(&mut world);
+    install_managers(&mut world, 3);
     world.run(5);
     assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
     world.run_until_healthy(20);

@@ -14,7 +14,8 @@ use holdfast_wire::catalog::Fragment;
 pub use packing::Packing;
 
 /// The first byte of every block.
-const VERSIONS: Format = Format::new("catalog", &[(1, Release::ONE), (2, Release::TWO)]);
+const VERSIONS: Format =
+    Format::new("catalog", &[(1, Release::ONE), (2, Release::TWO), (3, Release::THREE)]);
 pub const FORMAT: u8 = VERSIONS.newest();
 
 pub fn object(index: u32) -> ObjectKey {

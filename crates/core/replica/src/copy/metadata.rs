@@ -36,7 +36,8 @@ pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-const VERSIONS: Format = Format::new("copy-metadata", &[(9, Release::ONE), (10, Release::TWO)]);
+const VERSIONS: Format =
+    Format::new("copy-metadata", &[(9, Release::ONE), (10, Release::TWO), (11, Release::THREE)]);
 pub const FORMAT: u8 = VERSIONS.newest();
 
 /// A lone survivor's delta has a fixed base, so it can leave a stretch behind although there are enough.

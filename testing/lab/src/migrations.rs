@@ -4,7 +4,7 @@
 
 use clap::{Args, ValueEnum, value_parser};
 use holdfast::listing::print_json;
-use holdfast_campaign::guests::migrations::{self, Migration, Plan, Trouble};
+use holdfast_campaign::guests::migrations::{self, Migration, Moment, Plan, Trouble};
 
 use crate::guest_options::GuestOptions;
 
@@ -19,7 +19,7 @@ pub struct Migrations {
     /// What goes wrong in each migration, taken in turn.
     #[arg(long, value_enum, value_delimiter = ',')]
     #[arg(default_value = "none,server,source-gateway,servers,destination-gateway,manager,\
-                           snapshot,server,source-gateway,cancel")]
+                           snapshot,server,source-gateway,cancel,source-reload,destination-reload,call-off")]
     troubles: Vec<Kind>,
     /// Run only the checked writes, and no PostgreSQL beside them.
     #[arg(long)]
@@ -39,12 +39,18 @@ enum Kind {
     SourceGateway,
     /// Likewise, the one that it is going to.
     DestinationGateway,
+    /// The gateway that the guest is leaving reloads, as in an upgrade.
+    SourceReload,
+    /// Likewise, the one that it is going to.
+    DestinationReload,
     /// One manager is killed.
     Manager,
     /// The volumes get a snapshot, and grow.
     Snapshot,
     /// A first try is cancelled.
     Cancel,
+    /// A first try sends all the memory, but the source goes on.
+    CallOff,
 }
 
 impl Migrations {
@@ -55,6 +61,9 @@ impl Migrations {
             Kind::Servers => Trouble::Servers,
             Kind::SourceGateway => Trouble::SourceGateway,
             Kind::DestinationGateway => Trouble::DestinationGateway,
+            Kind::SourceReload => Trouble::SourceReload,
+            Kind::DestinationReload => Trouble::DestinationReload,
+            Kind::CallOff => Trouble::CallOff,
             Kind::Manager => Trouble::Manager,
             Kind::Snapshot => Trouble::Snapshot,
             Kind::Cancel => Trouble::Cancel,
@@ -67,6 +76,7 @@ impl Migrations {
             hosts: self.hosts.into(),
             migrations: self.count,
             troubles: troubles.collect(),
+            moments: Moment::ALL.into(),
             database: !self.no_database,
         })?;
         if self.options.json {
@@ -76,6 +86,12 @@ impl Migrations {
             "Seed {} passed: {} migrations, {} writes read back, {} confirmed transactions present.",
             self.options.seed, self.count, report.verified_writes, report.confirmed_transactions
         );
+        let lost = report.migrations.iter().filter(|it| it.lost_its_disk).count();
+        if lost > 0 {
+            println!(
+                "{lost} ended while the source's gateway was away, so the guest got errors and was booted again."
+            );
+        }
         let smooth: Vec<_> =
             report.migrations.iter().filter(|it| it.trouble == Trouble::None).collect();
         let summarise = |name: &str, of: fn(&Migration) -> f64| {

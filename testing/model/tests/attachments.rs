@@ -16,9 +16,12 @@ const TWO: Handovers = Handovers {
     losses: 0,
     saves: false,
     has_twins: false,
+    has_stopped: false,
 };
 const THREE: Handovers = Handovers { hosts: 3, qemus: 3, ..TWO };
 const FAULTS: Handovers = Handovers { crashes: 1, orders: 1, forces: 1, ..TWO };
+const STOPPED: Handovers =
+    Handovers { front: Front::VhostUser, has_stopped: true, crashes: 2, ..TWO };
 
 fn violation(model: Handovers) -> Option<&'static str> {
     let verdict = model.check(2);
@@ -61,6 +64,17 @@ fn the_copies_of_a_guest_that_is_run_twice_never_take_turns() {
 }
 
 #[test]
+fn holds_when_a_stopped_process_redials() {
+    for is_named in [false, true] {
+        assert_eq!(violation(Handovers { is_named, ..STOPPED }), None);
+        assert_eq!(
+            violation(Handovers { is_named, crashes: 1, orders: 1, forces: 1, ..STOPPED }),
+            None
+        );
+    }
+}
+
+#[test]
 fn holds_when_etcd_is_lost() {
     holds_on(&FRONTS, Handovers { losses: 1, forces: 0, ..FAULTS });
     holds_on(&FRONTS, Handovers { losses: 1, orders: 0, ..FAULTS });
@@ -89,6 +103,8 @@ fn fails_without_any_one_rule() {
         (FromIsNotHandedOn, Handovers { front: Front::Tcp, ..THREE }),
         (RefuseASecondGuest, TWO),
         (FirstWriteBarsTheSource, TWO),
+        (FoundIsNoSignOfLife, STOPPED),
+        (DestinationsWaitForLife, STOPPED),
         (MindTwoMachines, THREE),
         (MindLosersOnThisHost, vhost),
         (DetachWaitsForLosers, Handovers { hosts: 2, orders: 1, ..vhost }),

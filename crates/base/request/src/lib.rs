@@ -3,12 +3,14 @@
 //! Invariant: offsets and lengths count bytes. Nothing here is checked against a disk.
 
 mod data;
+mod life;
 
 use std::ops::Range;
 
 use bytes::Bytes;
 pub use data::Data;
 use holdfast_block::LayerId;
+pub use life::Life;
 
 /// Offsets and lengths are multiples of this.
 pub const SECTOR_BYTES: u64 = 512;

@@ -17,6 +17,7 @@ use std::io;
 pub use block::{Disk, Outcome};
 pub use client::Client;
 pub use device::{Closer, Device, Tag, Taken};
+pub use holdfast_request::Life;
 /// The protocol's word for a request. Those that a [`Device`] gives are whole sectors within its disk.
 pub use holdfast_request::Request as Command;
 

@@ -173,8 +173,9 @@ fn vet_volume(mut report: VolumeReport) -> VolumeReport {
         size_bytes: _,
         clients: _,
         remote_clients: _,
-        // Any guest of the volume could make this true.
+        // Any guest of the volume could make these true.
         is_writing: _,
+        has_two_machines: _,
         // What the gateway may ask for with these depends on the record when the task edits it.
         vacated_below: _,
         left_jointly: _,

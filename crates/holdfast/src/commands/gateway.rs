@@ -91,14 +91,16 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         metrics_listen: args.metrics.metrics_listen,
         name,
     };
-    let termination = become_daemon()?;
+    let mut termination = become_daemon()?;
     termination.catch_reloads()?;
     // Asked after an upgrade, the system would name the file that was deleted.
     let program = std::env::current_exe()?;
     let gateway = Gateway::start(&cluster, config)?;
     // libvirt starts next, and its hook must find the directory of sockets.
     sd_notify::notify(&[sd_notify::NotifyState::Ready])?;
-    if termination.wait() == Wish::Reload {
+    if termination.next_wish() == Wish::Reload
+        && gateway.await_migrations(&mut termination) == Wish::Reload
+    {
         let Err(error) = gateway.replace_with(&program);
         anyhow::bail!("cannot run {}: {error}; start the gateway again", program.display());
     }

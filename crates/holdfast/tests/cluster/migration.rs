@@ -1,10 +1,12 @@
 //! Volumes and guests that move between gateways.
 
+mod redials;
+
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use holdfast_campaign::guests::migrations::{self, Plan, Trouble};
+use holdfast_campaign::guests::migrations::{self, Moment, Plan, Trouble};
 use holdfast_campaign::guests::{Frontend, Image, Machine};
 use holdfast_campaign::{Cluster, Role, eventually, shell};
 use holdfast_nbd::client::Client;
@@ -297,6 +299,15 @@ const TWICE_ROUND: [Trouble; 6] = [
 ];
 
 fn migrate(frontend: Frontend, hosts: usize, troubles: &[Trouble]) -> Result<()> {
+    migrate_at(frontend, hosts, troubles, &[Moment::Copying, Moment::Between, Moment::Handover])
+}
+
+fn migrate_at(
+    frontend: Frontend,
+    hosts: usize,
+    troubles: &[Trouble],
+    moments: &[Moment],
+) -> Result<()> {
     let plan = Plan {
         spec: spec(),
         image: image()?,
@@ -305,6 +316,7 @@ fn migrate(frontend: Frontend, hosts: usize, troubles: &[Trouble]) -> Result<()>
         hosts,
         migrations: troubles.len() as u32,
         troubles: troubles.into(),
+        moments: moments.into(),
         database: false,
     };
     migrations::run(&plan).map(drop)
@@ -328,4 +340,10 @@ fn a_guest_goes_round_three_hosts_over_nbd_while_things_fail() -> Result<()> {
 #[test]
 fn a_guest_goes_round_three_hosts_over_vhost_user_while_things_fail() -> Result<()> {
     migrate(Frontend::VhostUser, 3, &TWICE_ROUND)
+}
+
+#[test]
+fn a_guest_keeps_what_it_read_though_its_gateway_goes_late_in_a_migration() -> Result<()> {
+    let troubles = [Trouble::SourceGateway, Trouble::SourceReload, Trouble::CallOff];
+    migrate_at(Frontend::VhostUser, 2, &troubles, &[Moment::LatePass])
 }

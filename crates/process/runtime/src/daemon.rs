@@ -47,6 +47,11 @@ impl Termination {
         Ok(SigSet::from(Signal::SIGHUP).thread_unblock()?)
     }
 
+    /// It passes over any request to reload.
+    pub fn must_stop(&mut self) -> bool {
+        self.0.pending().any(|it| it != SIGHUP)
+    }
+
     pub fn requested(&mut self) -> bool {
         self.0.pending().next().is_some()
     }

@@ -30,6 +30,11 @@ impl Cluster {
         self.end(victims, Signal::TERM)
     }
 
+    /// SIGHUP, which has a gateway start afresh. It does not wait for that.
+    pub fn reload(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        self.signal(&self.victims(names)?, Signal::HUP, "RSDTZX")
+    }
+
     /// SIGSTOP. To the others, the processes fall silent with their connections open.
     pub fn freeze(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         let victims = self.victims(names)?;

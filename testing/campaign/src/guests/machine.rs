@@ -126,6 +126,18 @@ impl Machine {
         &mut self.monitor
     }
 
+    /// As QEMU names it, such as `paused`.
+    pub fn await_status(&mut self, status: &str) -> Result<()> {
+        eventually(&format!("the guest to be {status}"), || {
+            Ok((self.monitor.call("query-status", json!({}))?["status"] == status).then_some(()))
+        })
+    }
+
+    /// Sends the beginning of the next command.
+    pub fn type_ahead(&mut self, text: &str) -> Result<()> {
+        Ok(self.shell.get_mut().write_all(text.as_bytes())?)
+    }
+
     /// Has QEMU close its disks in good order, as a migration's source does.
     pub fn quit(&mut self) -> Result<()> {
         self.monitor.send("quit", json!({}))?;

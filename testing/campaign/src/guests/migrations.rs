@@ -1,7 +1,8 @@
 //! A real guest that migrates round some gateways, while things fail.
 //!
 //! Invariant: the two QEMUs are given what `holdfast volume qemu-args` prints on their hosts, and
-//! nothing else is asked of Holdfast. After each migration the guest reads back all that it wrote.
+//! nothing else is asked of Holdfast. After each migration the guest reads back all that it wrote,
+//! and finds in its memory what it read during the migration.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -13,11 +14,14 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::cache::Cache;
 use super::ledger::Ledger;
 use super::{CLIENTS, Frontend, Image, Machine, VOLUME};
 use crate::{Cluster, Role, Spec, eventually};
 
 const CHECKED_VOLUME: &str = "checked";
+/// QEMU tries again each second.
+const REDIAL: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -30,12 +34,17 @@ pub enum Trouble {
     /// These two are killed, and restarted a moment later.
     SourceGateway,
     DestinationGateway,
+    /// These two start afresh, as in an upgrade.
+    SourceReload,
+    DestinationReload,
     /// It is killed, and stays dead until the guest has been checked.
     Manager,
-    /// Each volume gets a snapshot, and grows.
+    /// Each volume gets a snapshot, and grows once the migration is over.
     Snapshot,
     /// A first try is cancelled, and its destination killed.
     Cancel,
+    /// A first try sends everything, but the source goes on. The gateway of that destination reloads.
+    CallOff,
 }
 
 /// When the trouble strikes.
@@ -44,10 +53,27 @@ pub enum Trouble {
 pub enum Moment {
     /// The guest's memory is being copied.
     Copying,
+    /// Most of it has been sent once.
+    LatePass,
+    /// The last of it is being sent.
+    Ending,
     /// The source has stopped, and the destination has yet to start.
     Between,
     /// Within milliseconds of the destination's start.
     Handover,
+    /// The destination has written, and the source has yet to quit.
+    Afterwards,
+}
+
+impl Moment {
+    pub const ALL: [Self; 6] = [
+        Self::Copying,
+        Self::Between,
+        Self::Handover,
+        Self::LatePass,
+        Self::Ending,
+        Self::Afterwards,
+    ];
 }
 
 pub struct Plan {
@@ -60,6 +86,7 @@ pub struct Plan {
     pub migrations: u32,
     /// Taken in turn, each at one moment after another.
     pub troubles: Vec<Trouble>,
+    pub moments: Vec<Moment>,
     /// Whether PostgreSQL runs too, on a volume of its own.
     pub database: bool,
 }
@@ -80,16 +107,22 @@ pub struct Migration {
     /// Of any request, by the guest's clock: during the migration, and for as long before it.
     pub longest_wait_ms: f64,
     pub longest_wait_before_ms: f64,
+    /// It ended while the source's gateway was away, so the guest got errors and was booted again.
+    pub lost_its_disk: bool,
 }
 
 struct Trial<'a> {
     machine: Machine,
+    cache: Cache,
+    boots: u32,
     cluster: Cluster,
     plan: &'a Plan,
     rng: Xoshiro256PlusPlus,
     /// The machine's, counted from zero.
     host: usize,
     writes: u64,
+    /// Those from before the guest last booted.
+    earlier_writes: u64,
 }
 
 pub fn run(plan: &Plan) -> Result<Report> {
@@ -103,17 +136,26 @@ pub fn run(plan: &Plan) -> Result<Report> {
     if plan.database {
         machine.run(&format!("create_database; start_load 1 {CLIENTS} {}", plan.seed as u32))?;
     }
-    machine.run(
-        "writer /dev/vdb >/dev/console 2>&1 & until [ -S /tmp/writer.sock ]; do sleep 0.1; done",
-    )?;
+    let cache = start_checks(&mut machine)?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(plan.seed);
-    let mut trial = Trial { machine, cluster, plan, rng, host: 0, writes: 0 };
+    let mut trial = Trial {
+        machine,
+        cache,
+        boots: 1,
+        cluster,
+        plan,
+        rng,
+        host: 0,
+        writes: 0,
+        earlier_writes: 0,
+    };
 
     let mut report = Report::default();
     for (round, &trouble) in (0..plan.migrations as usize).zip(plan.troubles.iter().cycle()) {
         let turn = plan.seed as usize + round / plan.troubles.len() + round % plan.troubles.len();
-        let moment = [Moment::Copying, Moment::Between, Moment::Handover][turn % 3];
-        let moment = Some(moment).filter(|_| !matches!(trouble, Trouble::None | Trouble::Cancel));
+        let moment = plan.moments[turn % plan.moments.len()];
+        let moment = Some(moment)
+            .filter(|_| !matches!(trouble, Trouble::None | Trouble::Cancel | Trouble::CallOff));
         let what = format!("migration {}, trouble: {trouble:?}, moment: {moment:?}", round + 1);
         let migration = trial.round(round, trouble, moment);
         let migration =
@@ -138,6 +180,14 @@ pub fn run(plan: &Plan) -> Result<Report> {
     drop(trial.machine);
     trial.cluster.finish()?;
     Ok(report)
+}
+
+fn start_checks(machine: &mut Machine) -> Result<Cache> {
+    let cache = Cache::new(machine, "/dev/vdb", 96)?;
+    machine.run(
+        "writer /dev/vdb >/dev/console 2>&1 & until [ -S /tmp/writer.sock ]; do sleep 0.1; done",
+    )?;
+    Ok(cache)
 }
 
 fn gateway(host: usize) -> String {
@@ -170,24 +220,43 @@ impl Trial<'_> {
             ensure!(status != "completed", "the migration outran its cancellation");
             self.check_writes()?;
         }
+        if trouble == Trouble::CallOff {
+            let mut doomed = self.begin(true)?;
+            self.hurry()?;
+            doomed.await_status("paused")?;
+            self.machine.await_status("postmigrate")?;
+            self.machine.monitor().call("cont", json!({}))?;
+            self.check_writes()?;
+            self.cluster.reload(&[gateway(self.next_host())])?;
+            thread::sleep(REDIAL);
+            self.check_writes()?;
+        }
 
         let is_held = matches!(moment, Some(Moment::Between | Moment::Handover));
         let victims = self.victims(trouble)?;
+        let logged = self.next_hosts_log()?.len();
         let mut destination = self.begin(is_held)?;
-        if moment == Some(Moment::Copying) {
+        let is_copying = moment != Some(Moment::LatePass) || self.send_most()?;
+        if is_copying {
+            self.cache.refill(&mut self.machine)?;
+        }
+        if matches!(moment, Some(Moment::Copying | Moment::LatePass)) {
+            self.strike(round, trouble, &victims)?;
+            self.mend(trouble)?;
+            if is_copying && trouble == Trouble::SourceGateway {
+                self.check_writes()?;
+            }
+        }
+        self.hurry()?;
+        if moment == Some(Moment::Ending) {
+            thread::sleep(Duration::from_millis(self.rng.random_range(0..400)));
             self.strike(round, trouble, &victims)?;
             self.mend(trouble)?;
         }
-        // Until now it was too slow to finish.
-        let limits = json!({"max-bandwidth": 1_u64 << 40, "downtime-limit": 300});
-        self.machine.monitor().call("migrate-set-parameters", limits)?;
         let end = self.await_end()?;
         ensure!(end["status"] == "completed", "QEMU did not migrate: {end}");
         if is_held {
-            eventually("the destination to have it all", || {
-                let status = destination.monitor().call("query-status", json!({}))?;
-                Ok((status["status"] == "paused").then_some(()))
-            })?;
+            destination.await_status("paused")?;
             if moment == Some(Moment::Between) {
                 self.strike(round, trouble, &victims)?;
                 destination.monitor().send("cont", json!({}))?;
@@ -199,19 +268,105 @@ impl Trial<'_> {
                 thread::sleep(Duration::from_micros(delay));
                 self.cluster.freeze_at_once(&processes)?;
                 self.strike(round, trouble, &victims)?;
+                if matches!(trouble, Trouble::SourceReload | Trouble::DestinationReload) {
+                    self.cluster.thaw_at_once(&processes)?;
+                }
             }
             self.mend(trouble)?;
         }
 
+        let may_lose_disk = (self.plan.frontend, trouble, moment)
+            == (Frontend::VhostUser, Trouble::SourceGateway, Some(Moment::Ending));
+        let read_both =
+            "for disk in /dev/vd?; do dd if=$disk of=/dev/null count=1 iflag=direct; done";
+        let lost_its_disk = may_lose_disk && destination.run(read_both).is_err();
+        if lost_its_disk {
+            eventually("the gateway to say why the guest gets errors", || {
+                Ok(self.next_hosts_log()?[logged..]
+                    .contains("while its gateway was away")
+                    .then_some(()))
+            })?;
+        }
         let mut source = std::mem::replace(&mut self.machine, destination);
         self.host = self.next_host();
+        if lost_its_disk {
+            source.kill()?;
+            self.boot_again()?;
+        }
+        self.cache.check(&mut self.machine)?;
         let longest_wait_ms = self.check_writes()?;
-        source.quit()?;
+        if moment == Some(Moment::Afterwards) {
+            self.strike(round, trouble, &victims)?;
+            self.mend(trouble)?;
+            thread::sleep(REDIAL);
+            self.check_writes()?;
+        }
+        if !lost_its_disk {
+            source.quit()?;
+        }
         self.await_arrival()?;
+        if trouble == Trouble::Snapshot {
+            [VOLUME, CHECKED_VOLUME].iter().try_for_each(|it| self.grow(it, round).map(drop))?;
+        }
         self.cluster.start(&self.cluster.out_of_action())?;
         self.cluster.wait_healthy()?;
         let downtime_ms = end["downtime"].as_u64().unwrap_or_default();
-        Ok(Migration { trouble, moment, downtime_ms, longest_wait_ms, longest_wait_before_ms })
+        Ok(Migration {
+            trouble,
+            moment,
+            downtime_ms,
+            longest_wait_ms,
+            longest_wait_before_ms,
+            lost_its_disk,
+        })
+    }
+
+    fn next_hosts_log(&self) -> Result<String> {
+        let file = format!("logs/{}.log", gateway(self.next_host()));
+        Ok(fs::read_to_string(self.cluster.dir().join(file))?)
+    }
+
+    /// The database must have every transaction that it had confirmed. The writer starts from nothing.
+    fn boot_again(&mut self) -> Result<()> {
+        self.machine.kill()?;
+        self.machine = eventually("the guest to boot", || {
+            let disks = disks(self.plan, &self.cluster, self.host)?;
+            Machine::boot(&self.plan.image, &self.cluster, &disks).map(Some)
+        })?;
+        (self.boots, self.earlier_writes) = (self.boots + 1, self.writes);
+        if self.plan.database {
+            self.machine.run("recover_database")?;
+            self.ledger()?.check(&self.machine.run("list_transfers")?)?;
+            self.machine.run(&format!("start_load {0} {CLIENTS} {0}", self.boots))?;
+        }
+        self.machine.run("blkdiscard /dev/vdb")?;
+        self.cache = start_checks(&mut self.machine)?;
+        Ok(())
+    }
+
+    /// Until now it was too slow to finish.
+    fn hurry(&mut self) -> Result<()> {
+        self.pace(1 << 40, 300)
+    }
+
+    fn pace(&mut self, bytes_per_second: u64, downtime_ms: u64) -> Result<()> {
+        let limits = json!({"max-bandwidth": bytes_per_second, "downtime-limit": downtime_ms});
+        self.machine.monitor().call("migrate-set-parameters", limits).map(drop)
+    }
+
+    /// Leaves the migration crawling near the end of its first pass. Returns false if it has outrun that.
+    fn send_most(&mut self) -> Result<bool> {
+        self.pace(48 << 20, 0)?;
+        eventually("most of the memory to be sent", || {
+            let ram = self.machine.monitor().call("query-migrate", json!({}))?["ram"].take();
+            let figure = |name: &str| ram[name].as_u64().context("it has not begun");
+            let is_late =
+                figure("remaining")? < figure("total")? / 16 || figure("dirty-sync-count")? > 1;
+            Ok(is_late.then_some(()))
+        })?;
+        self.pace(1 << 14, 0)?;
+        thread::sleep(Duration::from_millis(200));
+        Ok(self.machine.monitor().call("query-status", json!({}))?["running"] == true)
     }
 
     /// Starts a migration that crawls. With `is_held`, the destination will wait to be continued.
@@ -243,9 +398,13 @@ impl Trial<'_> {
             Trouble::Server => one_of(Role::Server),
             Trouble::Manager => one_of(Role::Manager),
             Trouble::Servers => self.cluster.having(Role::Server),
-            Trouble::SourceGateway => Ok(vec![gateway(self.host)]),
-            Trouble::DestinationGateway => Ok(vec![gateway(self.next_host())]),
-            Trouble::None | Trouble::Snapshot | Trouble::Cancel => Ok(Vec::new()),
+            Trouble::SourceGateway | Trouble::SourceReload => Ok(vec![gateway(self.host)]),
+            Trouble::DestinationGateway | Trouble::DestinationReload => {
+                Ok(vec![gateway(self.next_host())])
+            }
+            Trouble::None | Trouble::Snapshot | Trouble::Cancel | Trouble::CallOff => {
+                Ok(Vec::new())
+            }
         }
     }
 
@@ -256,12 +415,17 @@ impl Trial<'_> {
             }
             Trouble::Snapshot => [VOLUME, CHECKED_VOLUME].iter().try_for_each(|volume| {
                 self.cluster.run(&format!("snapshot create {volume}@{round}"))?;
-                self.cluster
-                    .run(&format!("volume resize {volume} --size {}M", 257 + round))
-                    .map(drop)
+                let refusal = self.grow(volume, round).err().map(|it| format!("{it:#}"));
+                ensure!(refusal.as_ref().is_none_or(|it| it.contains("migrat")), "{refusal:?}");
+                Ok(())
             }),
+            Trouble::SourceReload | Trouble::DestinationReload => self.cluster.reload(victims),
             _ => self.cluster.kill(victims),
         }
+    }
+
+    fn grow(&self, volume: &str, round: usize) -> Result<String> {
+        self.cluster.run(&format!("volume resize {volume} --size {}M", 257 + round))
     }
 
     /// Brings back what the guest cannot do without.
@@ -281,7 +445,7 @@ impl Trial<'_> {
             let Some((writes, wait)) = said.split_once(' ') else {
                 bail!("the guest said `{said}`")
             };
-            self.writes = writes.parse()?;
+            self.writes = self.earlier_writes + writes.parse::<u64>()?;
             longest_wait_ms = f64::max(longest_wait_ms, wait.parse::<f64>()? / 1000.0);
         }
         Ok(longest_wait_ms)

@@ -3,6 +3,7 @@
 //! Invariant: after every cut the database is recovered from the volume alone, with nothing left in
 //! the guest's memory, and is compared with a ledger that never was on the volume.
 
+mod cache;
 mod database;
 mod ledger;
 mod machine;

@@ -300,6 +300,7 @@ fn of_a_report_with(it: Intruder, step: Move) {
             is_writing: false,
             vacated_below: LayerId(0),
             left_jointly: None,
+            has_two_machines: false.into(),
             parents: Parents::Copied(Default::default()),
             remote_clients: 0,
             serial: it.grants[&volume].attachments.serial,

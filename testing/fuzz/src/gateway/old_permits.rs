@@ -111,6 +111,7 @@ impl Intruder {
     pub(super) fn report(&mut self, volume: VolumeId, vacated_below: LayerId, parents: Parents) {
         let volumes = vec![VolumeReport {
             left_jointly: None,
+            has_two_machines: false.into(),
             volume,
             generation: 1,
             size_bytes: VOLUME_BYTES,

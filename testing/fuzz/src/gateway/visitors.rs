@@ -44,6 +44,7 @@ impl Intruder {
             is_writing: false,
             vacated_below: LayerId(0),
             left_jointly: None,
+            has_two_machines: false.into(),
             parents: Parents::Needed,
             remote_clients: 0,
             serial,

@@ -4,7 +4,7 @@
 
 use holdfast_map::{Move, Phase, Role};
 
-use super::guests::{Life, Qemu, Standing};
+use super::guests::{Life, Qemu, Sign, Standing};
 use super::record::{Host, Id, Record, bits, id_of};
 use super::{Front, Handovers, Rule, State};
 
@@ -96,6 +96,13 @@ impl Desk<'_> {
             && self.processes().any(|it| it.standing == Standing::Lost)
     }
 
+    fn holds_back(&self, qemu: &Qemu) -> bool {
+        let has_source = qemu.standing == Standing::Arriving && self.machines() > 1;
+        let waits =
+            qemu.sign == Sign::MayNotHaveBegun && self.model.obeys(Rule::DestinationsWaitForLife);
+        !self.model.seems_to_run(qemu) && (has_source || waits)
+    }
+
     fn admits_remote(&self) -> bool {
         matches!(self.remote, RemoteUse::Watched | RemoteUse::Unaccounted)
     }
@@ -177,7 +184,8 @@ impl Desk<'_> {
         let (model, view, stage) = (self.model, &self.view, self.stage());
         let asks = |it| if let Decision::Ask(step) = self.decide(it) { Some(step) } else { None };
         let has_opener = self.knocks().any(|it| it.opener.is_some());
-        let has_parked_write = self.guests().any(|it| it.is_writing && it.is_connected);
+        let has_parked_write =
+            self.guests().any(|it| it.is_writing && it.is_connected && model.seems_to_run(it));
         let migrates = view.successor.is_some_and(|it| it.1);
         let asked = self.knocks().find_map(asks);
         match stage {
@@ -215,6 +223,10 @@ impl Handovers {
         let Gate { view, remote, .. } = *state.gate(host);
         let view = view?;
         Some(Desk { model: self, state, host, id: view.entry(host)?.id, view, remote })
+    }
+
+    fn seems_to_run(&self, qemu: &Qemu) -> bool {
+        qemu.sign == Sign::Here || !self.obeys(Rule::FoundIsNoSignOfLife)
     }
 
     fn is_seen_incoming(&self, qemu: &Qemu) -> bool {
@@ -333,6 +345,7 @@ impl Handovers {
         let is_unfenced = |it: &Desk| state.record.holder_id() == Some(it.id);
         match desk.stage() {
             Stage::Offered => Some(false),
+            _ if is_write && desk.holds_back(qemu) => None,
             Stage::Holding | Stage::Contested => Some(is_unfenced(&desk)),
             Stage::Arriving if !is_write => {
                 let holder = self.desk(state, desk.view.holder?)?;

@@ -15,9 +15,20 @@ pub enum Life {
     Knocking,
     /// For its guest.
     Waiting,
+    /// It has its guest, and has not been told to begin.
+    Loaded,
     Running,
     /// Its guest has migrated, or has been saved. It can be told to go on.
     Left,
+}
+
+/// What its connection shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Sign {
+    #[default]
+    Here,
+    Unknown,
+    MayNotHaveBegun,
 }
 
 /// As in its gateway's note.
@@ -44,6 +55,7 @@ pub struct Qemu {
     pub standing: Standing,
     pub is_writing: bool,
     pub is_connected: bool,
+    pub sign: Sign,
     // No gateway knows the rest.
     /// What its guest remembers of the disk is true.
     pub is_fresh: bool,
@@ -70,6 +82,18 @@ pub enum Start {
 impl Qemu {
     pub fn is_open(&self) -> bool {
         !matches!(self.life, Life::Gone | Life::Knocking)
+    }
+
+    pub fn show_life(&mut self) {
+        if self.is_connected {
+            self.sign = Sign::Here;
+        }
+    }
+
+    pub fn fall_silent(&mut self) {
+        if self.sign == Sign::Here {
+            self.sign = Sign::Unknown;
+        }
     }
 
     pub fn open(&mut self) {
@@ -161,11 +185,17 @@ impl Handovers {
         let is_fresh = state.qemus[number].is_fresh;
         state.qemus.iter_mut().for_each(|it| it.is_excused |= it.life == Life::Left && is_fresh);
         state.qemus[number].is_writing = true;
+        state.qemus[number].show_life();
     }
 
     pub(super) fn finish_write(&self, state: &mut State, number: usize) -> Option<()> {
         let writer = state.qemus[number];
-        if self.answer(state, &writer, true)? {
+        let is_done = self.answer(state, &writer, true)?;
+        if is_done && writer.life != Life::Running {
+            // Wherever its guest is, that write is under way there too.
+            state.has_late_write |= !writer.is_fresh && !state.has_twins;
+            self.note_write(state, number);
+        } else if is_done {
             self.note_write(state, number);
             for other in state.qemus.iter_mut().filter(|it| it.is_open()) {
                 (other.is_fresh, other.is_superseded) = (false, !other.is_newcomer);
@@ -190,7 +220,10 @@ impl Handovers {
         let source = state.qemus[number];
         let may = self.front.is_silent() || self.answer(state, &source, false) == Some(true);
         state.qemus[number] = Qemu { life: Life::Left, ..source };
-        (may && !source.is_writing).then_some(source)
+        if self.has_stopped {
+            state.qemus[number].fall_silent();
+        }
+        (may && (!source.is_writing || self.has_stopped)).then_some(source)
     }
 
     pub(super) fn migrate(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
@@ -200,6 +233,10 @@ impl Handovers {
         (own.life, own.is_fresh, own.migrations) =
             (Life::Running, source.is_fresh, source.migrations + 1);
         own.is_excused |= source.is_excused;
+        if self.has_stopped {
+            (own.life, own.sign, own.is_writing) =
+                (Life::Loaded, Sign::MayNotHaveBegun, source.is_writing);
+        }
         if is_true { Some(()) } else { self.run_twins(state) }
     }
 
@@ -223,11 +260,22 @@ impl Handovers {
     /// `cont`
     pub(super) fn go_on(&self, state: &mut State, number: usize) -> Option<()> {
         let own = state.qemus[number];
-        let is_twin =
-            |it: &Qemu| it.is_fresh && (it.life == Life::Running || it.migrations > own.migrations);
-        let has_twin = own.is_fresh && state.qemus.iter().any(is_twin);
+        let is_twin = |it: &Qemu| {
+            it.is_fresh
+                && (it.life == Life::Running
+                    || (it.life == Life::Left && it.migrations > own.migrations))
+        };
+        let has_twin = match own.is_fresh {
+            true => state.qemus.iter().any(is_twin),
+            false => own.life == Life::Loaded,
+        };
+        // A source that goes on leaves its destination out of date.
+        let loaded = state.qemus.iter_mut().filter(|it| it.life == Life::Loaded && own.is_fresh);
+        loaded.for_each(|it| it.is_fresh = false);
         state.qemus[number] =
             Qemu { life: Life::Running, is_excused: own.is_excused || !own.is_fresh, ..own };
+        let left = state.qemus.iter_mut().filter(|it| it.life == Life::Left);
+        left.for_each(|it| it.is_excused |= own.is_writing && own.is_fresh);
         if has_twin { self.run_twins(state) } else { Some(()) }
     }
 

@@ -80,6 +80,10 @@ pub enum Rule {
     MindLosersOnThisHost,
     /// And the volume is not detached meanwhile, since that lists nobody as deposed.
     DetachWaitsForLosers,
+    /// A write that was found in a ring neither asks for the volume nor keeps it, nor shuts a source out.
+    FoundIsNoSignOfLife,
+    /// And one that came with a destination's memory waits for such a sign, even at the holder.
+    DestinationsWaitForLife,
 }
 
 /// The bounds of one search.
@@ -102,6 +106,9 @@ pub struct Handovers {
     pub saves: bool,
     /// A source may go on beside its destination, a `--from` may be false, and a saved guest may be out of date.
     pub has_twins: bool,
+    /// Over vhost-user, a guest may leave with a write in its ring, and its destination may stay stopped. A
+    /// stopped process redials, and has that write found. One that runs offers another request sooner or later.
+    pub has_stopped: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -124,6 +131,8 @@ pub struct State {
     forces: u8,
     losses: u8,
     has_twins: bool,
+    /// A stopped process has written after its guest had written elsewhere.
+    has_late_write: bool,
     /// That a guest had made when it wrote.
     most_migrations: u8,
 }
@@ -160,7 +169,10 @@ impl Handovers {
     }
 
     fn hangs(&self, state: &State) -> bool {
-        state.qemus.iter().any(|it| it.is_writing || it.life == Life::Knocking)
+        state
+            .qemus
+            .iter()
+            .any(|it| (it.is_writing && it.life == Life::Running) || it.life == Life::Knocking)
             && self.is_quiet(state)
     }
 
@@ -207,6 +219,7 @@ impl Model for Handovers {
             Property::always("no honest guest gets an error", |model: &Self, state| {
                 model.answered(state, false).all(|it| it.is_excused || state.has_twins)
             }),
+            Property::always("no found write lands late", |_, state: &State| !state.has_late_write),
             Property::always("nobody waits for ever", |model: &Self, state| !model.hangs(state)),
             Property::always("nothing is left behind", |model: &Self, state| {
                 !model.is_littered(state)

@@ -5,7 +5,7 @@
 use holdfast_map::{Attachments, Move, Role};
 
 use super::gateway::{Gate, Word};
-use super::guests::{Life, Qemu, Start};
+use super::guests::{Life, Qemu, Sign, Start};
 use super::record::{Host, Id, Record, bits, gateway, id_of};
 use super::{Front, HOSTS, Handovers, QEMUS, Rule, State};
 
@@ -18,6 +18,7 @@ pub enum Step {
     Judged(usize),
     Redials(usize),
     WriteEnds(usize),
+    OffersMore(usize),
 
     Starts(Host, Start),
     Writes(usize),
@@ -62,6 +63,9 @@ impl Handovers {
             }
         }
         for (number, qemu) in state.qemus.iter().enumerate() {
+            if qemu.life == Life::Running && qemu.is_connected && qemu.sign != Sign::Here {
+                steps.push(Step::OffersMore(number));
+            }
             match qemu.life {
                 Life::Knocking => steps.push(Step::Judged(number)),
                 _ if !qemu.is_writing => {}
@@ -91,12 +95,12 @@ impl Handovers {
                 steps.push(Step::Reset(number));
             }
             match qemu.life {
-                Life::Left => steps.push(Step::GoesOn(number)),
+                Life::Left | Life::Loaded => steps.push(Step::GoesOn(number)),
                 Life::Waiting => steps.push(Step::Restored(number)),
-                _ if qemu.is_writing => steps.push(Step::Settle(number)),
+                _ if qemu.is_writing && !self.has_stopped => steps.push(Step::Settle(number)),
                 _ => {
                     steps.extend([Step::Writes(number), Step::Settle(number)]);
-                    steps.extend(self.saves.then_some(Step::Saved(number)));
+                    steps.extend((self.saves && !qemu.is_writing).then_some(Step::Saved(number)));
                     let waiting = (0..QEMUS).filter(|&it| state.qemus[it].life == Life::Waiting);
                     steps.extend(waiting.map(|it| Step::Migrates(number, it)));
                 }
@@ -141,6 +145,7 @@ impl Handovers {
             Step::Judged(number) => self.judge(state, number)?,
             Step::Redials(number) => self.redial(state, number)?,
             Step::WriteEnds(number) => self.finish_write(state, number)?,
+            Step::OffersMore(number) => state.qemus[number].show_life(),
             Step::Starts(host, how) => self.start(state, host, how)?,
             Step::Writes(number) => self.send_write(state, number),
             Step::Migrates(from, to) => self.migrate(state, from, to)?,
@@ -185,6 +190,9 @@ impl Handovers {
                 state.crashes -= 1;
                 *state.gate_mut(host) = Gate { sent: state.gate(host).sent, ..Gate::default() };
                 for qemu in state.qemus.iter_mut().filter(|it| it.host == host) {
+                    if self.has_stopped {
+                        qemu.fall_silent();
+                    }
                     *qemu = if qemu.is_open() {
                         Qemu { is_connected: false, ..*qemu }
                     } else {

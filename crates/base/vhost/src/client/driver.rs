@@ -112,6 +112,10 @@ impl Driver {
         self.load(KICK_AT).wrapping_sub(before) < self.offered.wrapping_sub(before)
     }
 
+    pub fn answered(&self) -> u16 {
+        self.load(USED + INDEX)
+    }
+
     /// After `None`, the next answer brings an interrupt.
     pub fn collect(&mut self) -> Result<Option<(u64, Outcome)>, Error> {
         if self.load(USED + INDEX) == self.collected {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::RecvFlags;
-use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserVirtioFeatures};
+use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight, VhostUserVirtioFeatures};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -38,6 +38,8 @@ pub struct Client {
     pub(crate) frontend: Frontend,
     pub(crate) driver: Driver,
     pub(crate) features: u64,
+    /// The in-flight region, which QEMU keeps for the next gateway and does not migrate.
+    pub(crate) memo: Option<(VhostUserInflight, File)>,
     socket: UnixStream,
     kick: EventFd,
     interrupt: EventFd,
@@ -62,6 +64,7 @@ impl Client {
             driver: Driver::new()?,
             features: !(u64::from(!can_flush) << VIRTIO_BLK_F_FLUSH
                 | VhostUserVirtioFeatures::LOG_ALL.bits()),
+            memo: None,
             socket,
             kick: EventFd::new(libc::EFD_NONBLOCK | libc::EFD_CLOEXEC)?,
             interrupt: EventFd::new(libc::EFD_NONBLOCK | libc::EFD_CLOEXEC)?,
@@ -84,6 +87,11 @@ impl Client {
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
         frontend.set_owner()?;
         frontend.set_features(self.features)?;
+        let (layout, file) = match &mut self.memo {
+            Some(memo) => memo,
+            none => none.insert(frontend.get_inflight_fd(&VhostUserInflight::new(0, 0, 1, SLOTS))?),
+        };
+        frontend.set_inflight_fd(layout, file.as_raw_fd())?;
         frontend.set_mem_table(&[VhostUserMemoryRegionInfo {
             guest_phys_addr: 0,
             memory_size: MEMORY_BYTES,
@@ -92,6 +100,7 @@ impl Client {
             mmap_handle: self.driver.file.as_raw_fd(),
         }])?;
         frontend.set_vring_num(0, SLOTS)?;
+        frontend.set_vring_base(0, self.driver.answered())?;
         let ring = VringConfigData {
             desc_table_addr: OWN_ADDRESS + DESCRIPTORS,
             avail_ring_addr: OWN_ADDRESS + AVAILABLE,

@@ -6,12 +6,12 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::io::Errno;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-    SendFlags, recvmsg, sendmsg,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use vhost::vhost_user::message::{FrontendReq, MAX_MSG_SIZE, VhostUserHeaderFlag as Flag};
 use vm_memory::ByteValued;
@@ -114,13 +114,25 @@ impl Inbox {
 }
 
 pub fn reply(socket: impl AsFd, request: FrontendReq, body: &[u8]) -> Result<(), Error> {
-    send(socket, request.into(), Flag::REPLY, body)
+    send(socket, request.into(), Flag::REPLY, body, &[])
+}
+
+pub fn has_input(socket: impl AsFd) -> bool {
+    rustix::io::ioctl_fionread(socket).is_ok_and(|bytes| bytes > 0)
 }
 
 /// QEMU waits for each reply before it asks again, so there is always room for a whole one.
-pub fn send(socket: impl AsFd, request: u32, flags: Flag, body: &[u8]) -> Result<(), Error> {
+pub fn send(
+    socket: impl AsFd,
+    request: u32,
+    flags: Flag,
+    body: &[u8],
+    file: &[BorrowedFd],
+) -> Result<(), Error> {
     let header = [request, flags.bits() | VERSION, body.len() as u32].map(u32::to_ne_bytes);
-    let mut extras = SendAncillaryBuffer::default();
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut extras = SendAncillaryBuffer::new(&mut space);
+    assert!(file.is_empty() || extras.push(SendAncillaryMessage::ScmRights(file)));
     let parts = [IoSlice::new(header.as_flattened()), IoSlice::new(body)];
     match sendmsg(socket, &parts, &mut extras, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
         Ok(sent) if sent == HEADER_BYTES + body.len() => Ok(()),

@@ -3,9 +3,11 @@
 //! Invariant: messages are obeyed in order, and none while a stop is unanswered. So a ring is never
 //! replaced under a request.
 
+use std::os::fd::AsFd;
+
 use vhost::vhost_user::message::{
-    BackendReq, FrontendReq as Ask, VhostUserConfig, VhostUserHeaderFlag, VhostUserLog,
-    VhostUserMemory, VhostUserMemoryRegion, VhostUserProtocolFeatures as Protocol,
+    BackendReq, FrontendReq as Ask, VhostUserConfig, VhostUserHeaderFlag, VhostUserInflight,
+    VhostUserLog, VhostUserMemory, VhostUserMemoryRegion, VhostUserProtocolFeatures as Protocol,
     VhostUserVirtioFeatures as Transport, VhostUserVringAddr, VhostUserVringState,
 };
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
@@ -13,6 +15,8 @@ use vm_memory::ByteValued;
 
 use super::bells::{Interrupt, Kick};
 use super::channel::{self, Message};
+use super::memo::{MEMO_BYTES, Memo};
+use super::migration::Opening;
 use super::{Device, LastFlush, Queue, Running, Stop};
 use crate::Error;
 use crate::block::MAX_RINGS;
@@ -20,12 +24,12 @@ use crate::ring::{Addresses, Ring};
 
 const MESSAGES_PER_TURN: usize = 16;
 /// Adding and removing single regions is left out: between the two, a running ring may be nowhere.
-/// So is the in-flight region, which QEMU does not migrate. The rings keep that record themselves.
 const PROTOCOL: Protocol = Protocol::MQ
     .union(Protocol::LOG_SHMFD)
     .union(Protocol::REPLY_ACK)
     .union(Protocol::BACKEND_REQ)
-    .union(Protocol::CONFIG);
+    .union(Protocol::CONFIG)
+    .union(Protocol::INFLIGHT_SHMFD);
 
 impl Device {
     /// Obeys a few messages. Returns whether more may be waiting.
@@ -33,6 +37,8 @@ impl Device {
         for _ in 0..MESSAGES_PER_TURN {
             if self.stop.is_some() {
                 return Ok(false);
+            } else if self.memory.go_on_marking()? {
+                return Ok(true);
             }
             let Some(message) = self.inbox.receive(&self.socket, &mut self.keeper)? else {
                 return Ok(false);
@@ -47,6 +53,7 @@ impl Device {
         let reply = |socket, body: &[u8]| channel::reply(socket, request, body);
         match request {
             Ask::GET_FEATURES => {
+                self.look_for_answer();
                 reply(&self.socket, (self.disk.features() | Transport::all().bits()).as_slice())
             }
             Ask::GET_PROTOCOL_FEATURES => reply(&self.socket, PROTOCOL.bits().as_slice()),
@@ -57,7 +64,9 @@ impl Device {
                 let part =
                     space.get(asked.offset as usize..).and_then(|it| it.get(..asked.size as usize));
                 let part = part.ok_or(Error::Protocol("it reads past the configuration space"))?;
-                self.size_told = Some(self.disk.size_bytes);
+                self.size_told = (self.running_count() > 0).then_some(self.disk.size_bytes);
+                // QEMU asks when it makes the device, and otherwise only once the rings have run.
+                self.opening = Opening::Over;
                 reply(&self.socket, &[asked.as_slice(), part].concat())
             }
             Ask::SET_LOG_BASE => {
@@ -65,8 +74,20 @@ impl Device {
                 self.memory.set_log(&message.take_file()?, mmap_offset, mmap_size)?;
                 reply(&self.socket, &message.body)
             }
+            Ask::GET_INFLIGHT_FD => {
+                self.look_for_answer();
+                message.read::<VhostUserInflight>(0)?;
+                let place = [MEMO_BYTES, 0].map(u64::to_ne_bytes);
+                message.body[..size_of_val(&place)].copy_from_slice(place.as_flattened());
+                let (flags, file) = (VhostUserHeaderFlag::REPLY, Memo::blank_file()?);
+                let file = self.keeper.vet(file)?;
+                channel::send(&self.socket, request.into(), flags, &message.body, &[file.as_fd()])
+            }
             Ask::GET_VRING_BASE => self.begin_stop(message.read::<VhostUserVringState>(0)?.index),
             _ => {
+                if message.wants_ack {
+                    self.look_for_answer();
+                }
                 self.apply(&mut message)?;
                 if message.wants_ack { reply(&self.socket, 0_u64.as_slice()) } else { Ok(()) }
             }
@@ -79,9 +100,19 @@ impl Device {
             Ask::SET_OWNER | Ask::SET_PROTOCOL_FEATURES | Ask::SET_VRING_ERR => {}
             Ask::SET_FEATURES => {
                 self.features = message.read(0)?;
-                self.memory.is_logging = self.features & Transport::LOG_ALL.bits() != 0;
+                let is_logging = self.features & Transport::LOG_ALL.bits() != 0;
+                if std::mem::replace(&mut self.memory.is_logging, is_logging) && !is_logging {
+                    self.end_logging()?;
+                }
             }
-            Ask::SET_BACKEND_REQ_FD => self.back_channel = Some(message.take_file()?),
+            Ask::SET_BACKEND_REQ_FD => {
+                self.back_channel = Some(message.take_file()?);
+                self.ask_whether_open();
+            }
+            Ask::SET_INFLIGHT_FD => {
+                let offset = message.read::<VhostUserInflight>(0)?.mmap_offset;
+                self.memo = Some(Memo::open(&message.take_file()?, offset, &self.memory.fuse)?);
+            }
             Ask::SET_MEM_TABLE => {
                 if message.read::<VhostUserMemory>(0)?.num_regions as usize != message.files.len() {
                     return Err(Error::Protocol("each region of memory needs one file descriptor"));
@@ -148,11 +179,11 @@ impl Device {
         }
         let addresses =
             queue.addresses.ok_or(Error::Protocol("a ring starts before it is placed"))?;
-        let (size, has_event_index) =
-            (queue.size, self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0);
-        let ring = Ring::start(&self.memory, size, addresses, has_event_index)?;
-        self.has_found_mark |= ring.is_marked_as_lost();
+        let (size, base) = (queue.size, queue.base);
+        let has_event_index = self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
+        let mut ring = Ring::start(&self.memory, size, addresses, has_event_index)?;
         self.stopped.clear();
+        self.take_over(&mut ring, base)?;
         let is_first = self.running_count() == 0;
         let queue = &mut self.queues[index as usize];
         queue.running = Some(Running { ring, _kick: kick, is_broken: false });
@@ -164,7 +195,7 @@ impl Device {
         Ok(())
     }
 
-    fn running_count(&self) -> usize {
+    pub(super) fn running_count(&self) -> usize {
         self.queues.iter().filter(|queue| queue.running.is_some()).count()
     }
 
@@ -172,6 +203,8 @@ impl Device {
         let is_last = self.queue(index)?.running.is_some() && self.running_count() == 1;
         let flush = if is_last { LastFlush::Owed } else { LastFlush::Over };
         self.stop = Some(Stop { queue: index as usize, flush });
+        // A guest's disks share one log, which QEMU reads only when the last of them has stopped.
+        self.mark_as_unsent()?;
         self.notify().map(drop)
     }
 
@@ -186,7 +219,7 @@ impl Device {
         }
         let state = VhostUserVringState::new(index as u32, queue.base.into());
         if self.running_count() == 0 {
-            self.stopped.clear();
+            self.mark_as_stopped()?;
         }
         let freed = self.write_order.forget(index);
         self.offer_again(freed);
@@ -201,7 +234,7 @@ impl Device {
         {
             // If the socket is full, the news is in it already.
             let news = BackendReq::CONFIG_CHANGE_MSG.into();
-            let _ = channel::send(socket, news, VhostUserHeaderFlag::empty(), &[]);
+            let _ = channel::send(socket, news, VhostUserHeaderFlag::empty(), &[], &[]);
         }
     }
 }

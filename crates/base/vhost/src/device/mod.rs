@@ -8,6 +8,8 @@ mod bells;
 mod channel;
 mod control;
 mod foreign;
+mod memo;
+mod migration;
 mod signal;
 mod write_order;
 
@@ -22,10 +24,12 @@ use self::bells::{Interrupt, Kick};
 use self::channel::Inbox;
 pub use self::foreign::Closer;
 use self::foreign::Keeper;
+use self::memo::Memo;
+use self::migration::Opening;
 use self::write_order::WriteOrder;
 use crate::memory::Memory;
 use crate::ring::{Addresses, Misuse, Ring};
-use crate::{Command, Disk, Error, Outcome};
+use crate::{Command, Disk, Error, Life, Outcome};
 
 /// Names a command until it is finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -101,9 +105,15 @@ pub struct Device {
     /// QEMU stops the rings one by one. These are those that wait for the rest.
     stopped: Vec<Ring>,
     has_found_mark: bool,
+    memo: Option<Memo>,
+    opening: Opening,
+    /// Whether any ring has run on this connection.
+    has_started: bool,
+    life: Life,
+    is_held_back: bool,
     /// For messages from us to QEMU.
     back_channel: Option<OwnedFd>,
-    /// QEMU does not ask again when it reconnects.
+    /// What QEMU has passed on to the guest. It does not ask again when it reconnects.
     size_told: Option<u64>,
     /// Last, so that it is dropped last.
     keeper: Keeper,
@@ -135,6 +145,11 @@ impl Device {
             stop: None,
             stopped: Vec::new(),
             has_found_mark: false,
+            memo: None,
+            opening: Opening::Begun,
+            has_started: false,
+            life: Life::Unknown,
+            is_held_back: false,
             back_channel: None,
             size_told: None,
             keeper,
@@ -154,6 +169,7 @@ impl Device {
             && !is_stopping
             && self.memory.may_be_changed()
             && ring.has_request(&self.memory)
+            && (!self.is_held_back || ring.has_had_offers(&self.memory))
     }
 
     fn is_drained(&self, queue: usize) -> bool {
@@ -170,6 +186,7 @@ impl Device {
             self.stop.iter_mut().for_each(|stop| stop.flush = LastFlush::Asked);
             return Ok(Some(Taken::Command(Tag::LAST_FLUSH, Command::Flush)));
         }
+        self.life()?;
         let mut queues = (self.turn..self.queues.len()).chain(0..self.turn);
         let Some(queue) = queues.find(|&queue| self.has_request(queue)) else {
             return self.memory.fuse.check().map(|()| None);
@@ -208,18 +225,6 @@ impl Device {
         Ok(Some(Taken::Settled))
     }
 
-    /// QEMU migrates a guest whether or not it has a disk, and the next process would be a stranger to its
-    /// gateway. So the news must travel in the guest's memory. Call it before finishing the command that failed.
-    pub fn mark_as_lost(&mut self) -> Result<(), Error> {
-        let running = self.queues.iter_mut().filter_map(|it| Some(&mut it.running.as_mut()?.ring));
-        running.chain(&mut self.stopped).try_for_each(|ring| ring.mark_as_lost(&self.memory))
-    }
-
-    /// Whether a ring was [so marked](Self::mark_as_lost) when it started. Every command must then fail.
-    pub fn has_found_mark(&self) -> bool {
-        self.has_found_mark
-    }
-
     /// A guest that is polling sees the outcome at once. This also turns its kicks off.
     pub fn finish(&mut self, tag: Tag, outcome: &Outcome) -> Result<(), Error> {
         if tag == Tag::LAST_FLUSH {
@@ -227,6 +232,7 @@ impl Device {
             self.stop.iter_mut().for_each(|stop| stop.flush = LastFlush::Over);
             return Ok(());
         }
+        self.mark_as_unsent()?;
         let ((queue, head), memory) = (tag.parts(), &self.memory);
         let running = self.queues[queue].running.as_mut().expect("it stops only when drained");
         if running.ring.goes_on(head, outcome) {

@@ -23,6 +23,8 @@ pub const MAX_REGIONS: usize = 8;
 const MAX_GUEST_BYTES: u64 = 8 << 40;
 /// What one bit of the log stands for, whatever the size of the machine's pages.
 const LOGGED_PAGE_BYTES: u64 = 4096;
+/// How much of a whole memory is marked at a time.
+const MARKED_PER_TURN: u64 = 1 << 30;
 
 pub struct Region {
     mapping: Mapping,
@@ -60,6 +62,8 @@ pub struct Memory {
     pub fuse: Fuse,
     pub is_logging: bool,
     log: Option<Mapping>,
+    /// All memory from here on has yet to be marked.
+    unmarked_from: Option<u64>,
 }
 
 impl Default for Memory {
@@ -69,6 +73,7 @@ impl Default for Memory {
             fuse: Fuse::default(),
             is_logging: false,
             log: None,
+            unmarked_from: None,
         }
     }
 }
@@ -128,15 +133,36 @@ impl Memory {
         Ok(written == bytes.len())
     }
 
+    /// [`Self::go_on_marking`] does the work, once there is a log.
+    pub fn mark_all_changed(&mut self) {
+        self.unmarked_from = Some(0);
+    }
+
+    /// Returns whether it has marked anything.
+    pub fn go_on_marking(&mut self) -> Result<bool, Error> {
+        let Some(from) = self.unmarked_from.take_if(|_| self.log.is_some()) else {
+            return Ok(false);
+        };
+        let regions = vm_memory::GuestMemoryBackend::iter(&self.ram);
+        let rests = regions.map(|it| it.start.0.max(from)..it.start.0 + it.len());
+        let Some(rest) = { rests }.find(|it| !it.is_empty()) else { return Ok(false) };
+        let length = (rest.end - rest.start).min(MARKED_PER_TURN);
+        self.unmarked_from = Some(rest.start + length);
+        self.mark_changed(GuestAddress(rest.start), length as usize).map(|()| true)
+    }
+
     pub fn mark_changed(&self, at: GuestAddress, length: usize) -> Result<(), Error> {
         let Some(log) = self.log.as_ref().filter(|_| self.is_logging && length > 0) else {
             return Ok(());
         };
         let (log, last) = (log.bytes(), at.0.saturating_add(length as u64 - 1));
-        for page in at.0 / LOGGED_PAGE_BYTES..=last / LOGGED_PAGE_BYTES {
-            log.get_atomic_ref::<AtomicU8>((page / 8) as usize)
+        let (first, last) = (at.0 / LOGGED_PAGE_BYTES, last / LOGGED_PAGE_BYTES);
+        for byte in first / 8..=last / 8 {
+            let from_first = u8::MAX << first.saturating_sub(8 * byte);
+            let until_last = u8::MAX >> (8 * byte + 7).saturating_sub(last);
+            log.get_atomic_ref::<AtomicU8>(byte as usize)
                 .map_err(|_| Error::Protocol("the dirty log does not cover the guest's memory"))?
-                .fetch_or(1 << (page % 8), Ordering::SeqCst);
+                .fetch_or(from_first & until_last, Ordering::SeqCst);
         }
         Ok(())
     }

@@ -4,18 +4,20 @@
 //! moment. An answer is shown to the guest only after its data and status.
 
 mod chain;
+mod mark;
 mod unanswered;
 
 use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{Ordering, fence};
 
 use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::{Bytes, GuestAddress};
 
 pub use self::chain::{Buffers, Chain, Misuse};
+pub use self::mark::Mark;
 use self::unanswered::Unanswered;
 use crate::block::Reply;
 use crate::memory::Memory;
@@ -23,10 +25,6 @@ use crate::{Error, Outcome};
 
 /// QEMU's own limit.
 pub const MAX_RING_SIZE: u16 = 1024;
-
-/// In the used ring's flags, of which a driver heeds only the lowest bit: the guest has lost this disk.
-/// Running guests carry it from one version of the gateway to the next, so never change it.
-const LOST: u16 = 0xdead & !1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Addresses {
@@ -47,7 +45,14 @@ pub struct Ring {
     /// What is left of the writes that found too little space. The last part is tried first.
     unwritten: BTreeMap<u16, Vec<Range<u64>>>,
     has_news: bool,
-    is_marked_as_lost: bool,
+    mark: Mark,
+    /// The available index when it started.
+    found_until: u16,
+}
+
+fn mark_in(queue: &Queue, memory: &Memory) -> Result<Mark, Error> {
+    let flags = memory.ram.load(GuestAddress(queue.used_ring()), Ordering::Acquire);
+    Ok(Mark::from_flags(u16::from_le(flags.map_err(virtio_queue::Error::GuestMemory)?)))
 }
 
 impl From<virtio_queue::Error> for Error {
@@ -76,8 +81,7 @@ impl Ring {
             return Err(virtio_queue::Error::FindMemoryRegion.into());
         }
         let unanswered = Unanswered::recover(&mut queue, memory)?;
-        let flags = memory.ram.load(addresses.used, Ordering::Acquire);
-        let flags: u16 = flags.map_err(virtio_queue::Error::GuestMemory)?;
+        let (mark, found_until) = (mark_in(&queue, memory)?, queue.next_avail());
         let (owed, working) = (unanswered.heads().clone(), (0..size).map(|_| None).collect());
         Ok(Self {
             queue,
@@ -87,19 +91,49 @@ impl Ring {
             deferred: Vec::new(),
             unwritten: BTreeMap::new(),
             has_news: false,
-            is_marked_as_lost: u16::from_le(flags) & !1 == LOST,
+            mark,
+            found_until,
         })
     }
 
-    pub fn is_marked_as_lost(&self) -> bool {
-        self.is_marked_as_lost
+    pub fn mark(&self) -> Mark {
+        self.mark
     }
 
-    pub fn mark_as_lost(&mut self, memory: &Memory) -> Result<(), Error> {
-        if !std::mem::replace(&mut self.is_marked_as_lost, true) {
-            memory.write(GuestAddress(self.queue.used_ring()), &LOST.to_le_bytes())?;
+    /// Nothing takes the place of [`Mark::Lost`].
+    pub fn set_mark(&mut self, memory: &Memory, mark: Mark) -> Result<(), Error> {
+        if self.mark == mark || self.mark == Mark::Lost {
+            return Ok(());
         }
-        Ok(())
+        self.mark = mark;
+        self.store_flags(memory, mark.flags())
+    }
+
+    fn store_flags(&self, memory: &Memory, flags: u16) -> Result<(), Error> {
+        let at = GuestAddress(self.queue.used_ring());
+        let stored = memory.ram.store(flags.to_le(), at, Ordering::SeqCst);
+        stored.map_err(virtio_queue::Error::GuestMemory)?;
+        fence(Ordering::SeqCst);
+        memory.mark_changed(at, size_of::<u16>())
+    }
+
+    /// A kernel that takes over from another may have reused the ring's memory before it resets the disk.
+    pub fn stop(mut self, memory: &Memory) -> Result<(), Error> {
+        if mark_in(&self.queue, memory)? != self.mark {
+            return Ok(());
+        }
+        let offered = self.queue.avail_idx(&memory.ram, Ordering::Acquire)?;
+        self.set_mark(memory, Mark::stopped_at(offered.0))
+    }
+
+    pub fn found_until(&self) -> u16 {
+        self.found_until
+    }
+
+    /// Whether the guest has offered anything since the ring started.
+    pub fn has_had_offers(&self, memory: &Memory) -> bool {
+        let offered = self.queue.avail_idx(&memory.ram, Ordering::Relaxed);
+        offered.is_ok_and(|index| index.0 != self.found_until)
     }
 
     /// A ring that has gone from the guest's memory seems to have one, so that `take` is called.
@@ -210,11 +244,10 @@ impl Ring {
 
     /// A request that was offered before kicks were wanted brings none, so look once more after.
     pub fn want_kicks(&mut self, memory: &Memory, wanted: bool) -> Result<(), Error> {
-        match wanted {
-            // It would be said in the flags. The guest kicks always instead.
-            _ if self.is_marked_as_lost && !self.queue.event_idx_enabled() => {}
-            true => self.queue.enable_notification(&memory.ram).map(drop)?,
-            false => self.queue.disable_notification(&memory.ram)?,
+        if !self.queue.event_idx_enabled() {
+            self.store_flags(memory, self.mark.flags() | u16::from(!wanted))?;
+        } else if wanted {
+            self.queue.enable_notification(&memory.ram)?;
         }
         self.mark_used_ring(memory)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use holdfast_block::{GroupId, LayerId, VolumeId};
+use holdfast_format::Since;
 use holdfast_map::{AttachmentId, MapReceipt, Move, Tag};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +101,8 @@ pub struct VolumeReport {
     /// Of the attachments in the lane's grant, and what it wants done to them.
     pub serial: u64,
     pub step: Option<Move>,
+    /// Two virtual machines have it open, so a migration within this host has yet to end.
+    pub has_two_machines: Since<3, bool>,
 }
 
 /// How far a gateway has got in flattening a clone. Once true, each stays true whoever says it.

@@ -17,7 +17,7 @@ use holdfast_map::{AttachmentId, Grant, LaneId, Leaving, Phase, Role, Successor}
 
 use crate::context::Context;
 use crate::timers::Alarm;
-use crate::{ClientId, Frontend, GuestId, Hello, Note, Origin, Parting, Program, Standing};
+use crate::{ClientId, Frontend, GuestId, Hello, Life, Note, Origin, Parting, Program, Standing};
 pub use notes::{Notes, Past};
 use remote::RemoteUse;
 pub use state::{Access, Progress, State};
@@ -151,6 +151,11 @@ impl Attachment {
         notes.open(cx, self.id()).filter(is_there)
     }
 
+    /// How many of them are virtual machines.
+    pub fn machines(&self, cx: &Context, notes: &Notes) -> usize {
+        self.guests(cx, notes).filter(|it| it.program.is_qemu()).count()
+    }
+
     /// Those of them that have no connection, and can be expected to make one.
     fn expected_guests(&self, cx: &Context, notes: &Notes) -> impl Iterator<Item = Note> {
         let guests = self.guests(cx, notes);
@@ -197,6 +202,27 @@ impl Attachment {
             }
         };
         self.clients.iter().map(|(&id, hello)| (id, access(hello))).collect()
+    }
+
+    /// For a client whose guest may be stopped: whether no twin of it can have written since, and its own
+    /// writes would shut nobody out.
+    pub fn takes_found_requests(
+        &self,
+        cx: &Context,
+        notes: &Notes,
+        id: ClientId,
+        life: Life,
+    ) -> bool {
+        let own = self.clients.get(&id).and_then(|it| notes.bound(cx, self.id(), it.guest()?));
+        let Some(own) = own.filter(|_| self.state.serves()) else { return false };
+        let is_source = |it: Note| it.guest != own.guest && it.program.is_qemu();
+        match life {
+            _ if self.grant.volume.is_export() => true,
+            Life::MayNotHaveBegun => false,
+            // A destination on this host would share its note, and so would not have shut it out.
+            Life::MayHaveLeft if own.program == Program::Unseen => self.migration().is_some(),
+            _ => own.standing != Standing::Arriving || !self.guests(cx, notes).any(is_source),
+        }
     }
 
     /// A client that is [watched](Access::Watched) is about to write. Returns the clients to dismiss.

@@ -11,6 +11,7 @@ use super::state::{Progress, State};
 use crate::context::Context;
 
 impl Attachment {
+    /// `has_parked_write` counts only the guests that are known to run.
     pub fn next_move(
         &self,
         cx: &Context,
@@ -70,7 +71,7 @@ impl Attachment {
         }
         // After a migration within this host, either of its two processes could be the one to leave. Both
         // have this attachment, so `--from` does not tell them apart.
-        let machines = self.guests(cx, notes).filter(|it| it.program.is_qemu()).count();
+        let machines = self.machines(cx, notes);
         let is_doubtful = machines > 1 || notes.has_silent_loser(cx, self.id(), true);
         match is_doubtful || cx.elder.may_run() {
             false => is_ready.then_some(Move::Hear { is_qemu: machines > 0 }),

@@ -13,7 +13,7 @@ use crate::attachment::{Access, Attachment, Past, State};
 use crate::context::Rare;
 use crate::volume::Volume;
 use crate::{
-    Asked, ClientId, Error, Event, Frontend, GuestId, Hello, Note, Origin, Parting, Verdict,
+    Asked, ClientId, Error, Event, Frontend, GuestId, Hello, Life, Note, Origin, Parting, Verdict,
 };
 
 impl Lane {
@@ -64,7 +64,14 @@ impl Lane {
     /// `None` means that its handshake must wait for an [`Event::Verdict`].
     pub fn greet(&mut self, id: ClientId, hello: Hello) -> Option<Verdict> {
         let Hello { volume, origin, frontend, .. } = hello;
-        let client = Client { volume, origin, frontend, left_behind: None, access: Access::Parked };
+        let client = Client {
+            volume,
+            origin,
+            frontend,
+            left_behind: None,
+            access: Access::Parked,
+            life: Life::Here,
+        };
         assert!(self.clients.insert(id, client).is_none(), "{id:?} is already in use");
         let knocked = self.attachments.get_mut(&volume).map(|it| it.knock(&mut self.cx, id, hello));
         match knocked {
@@ -184,6 +191,21 @@ impl Lane {
         tracing::error!(volume = attachment.grant().volume.name, ?origin, "{}", Error::Barred);
         attachment.bar(&mut self.cx, &mut self.notes, id);
         self.review(volume);
+    }
+
+    /// Returns whether the requests that were found in the client's rings may be submitted. If not, ask again
+    /// later. A client of which nothing is said runs.
+    pub fn note_life(&mut self, id: ClientId, life: Life) -> bool {
+        let Some(client) = self.clients.get_mut(&id) else { return true };
+        self.cx.has_news |= std::mem::replace(&mut client.life, life) != life;
+        life == Life::Here
+            || matches!(client.access, Access::Barred | Access::Revoked)
+            || self.attachments[&client.volume].takes_found_requests(
+                &self.cx,
+                &self.notes,
+                id,
+                life,
+            )
     }
 
     /// A client that is [watched](Access::Watched) is about to write.

@@ -30,7 +30,7 @@ use crate::sealed::{Sealed, is_sealed_read};
 use crate::stream::Revocation;
 use crate::timers::{RouteUser, Sleeper};
 use crate::volume::Volume;
-use crate::{ClientId, Config, Event, Frontend, Host, Meter, Origin};
+use crate::{ClientId, Config, Event, Frontend, Host, Life, Meter, Origin};
 use course::Steering;
 use open_writes::OpenWrites;
 use parked::Parked;
@@ -43,6 +43,7 @@ struct Client {
     /// Its attachment, if that has ended by a migration.
     left_behind: Option<AttachmentId>,
     access: Access,
+    life: Life,
 }
 
 pub struct Lane {

@@ -24,6 +24,7 @@ mod retaining;
 mod rig;
 mod sharing;
 mod slow_servers;
+mod stopped;
 mod streams;
 mod thin;
 mod town;

@@ -219,6 +219,7 @@ pub fn resize<'a>(view: View<'a>, name: &str, size_bytes: u64, token: Option<u64
             "a snapshot of {name} with others is still pending; try again, or delete that"
         )));
     }
+    check_no_migration(view, volume)?;
     if let Some(edit) = loss::bound_losses(view, &volume.spec)? {
         return Ok(Step::Edit(edit));
     }
@@ -227,8 +228,23 @@ pub fn resize<'a>(view: View<'a>, name: &str, size_bytes: u64, token: Option<u64
     Ok(Step::Edit(projects::save_within_quota(map, grown)?))
 }
 
-pub fn reconnect<'a>(map: &'a Mirror, name: &str) -> Outcome<'a> {
+/// A destination's QEMU learns the size once, as it starts.
+fn check_no_migration(view: View, volume: &VolumeRecord) -> Result<(), Error> {
+    let is_within_host = state(view, volume).1.is_some_and(|it| *it.has_two_machines);
+    if volume.attachments.is_migrating() || is_within_host {
+        return Err(ErrorKind::Conflict.because(format!(
+            "the guest of {} is migrating, and its destination would keep the old size. Try again once \
+             the source has quit or been released, or the destination if the migration failed",
+            volume.spec.name
+        )));
+    }
+    Ok(())
+}
+
+pub fn reconnect<'a>(view: View<'a>, name: &str) -> Outcome<'a> {
+    let map = view.map;
     let volume = lookup::volume(map, name)?;
+    check_no_migration(view, volume)?;
     let mut next = volume.clone();
     *next.spec.reconnected_at_bytes = volume.spec.size_bytes;
     Ok(layers::change(map, volume, next))

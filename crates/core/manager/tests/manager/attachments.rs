@@ -590,6 +590,7 @@ fn no_report_from_a_gateway_spoils_the_managers_answers() {
             is_writing: false,
             vacated_below: Default::default(),
             left_jointly: None,
+            has_two_machines: false.into(),
             parents: Parents::Needed,
             serial: 0,
             step: None,
@@ -611,4 +612,20 @@ fn a_holder_that_has_yielded_is_left_to_its_successor_to_fence_out() {
     world.volume(0, attach("c", true));
     world.run(2);
     assert_eq!(world.catalogs.last_ended, generation);
+}
+
+#[test]
+fn a_volume_does_not_grow_while_its_guest_migrates() {
+    let resize = Request::Resize { name: "db".into(), size_bytes: 2 << 30 };
+    let (mut between_hosts, mut within_host) = (migrating(), offered());
+    let blank = volume_report(&show(&mut within_host), VolumeState::Serving);
+    let volumes = vec![VolumeReport { has_two_machines: true.into(), ..blank }];
+    tell(&mut within_host, "a", LaneReport { start: 1, volumes, ..LaneReport::default() });
+    for world in [&mut between_hosts, &mut within_host] {
+        for request in [resize.clone(), Request::Reconnect { name: "db".into() }] {
+            assert_eq!(refusal(world, request), ErrorKind::Conflict);
+        }
+    }
+    hand_over(&mut between_hosts);
+    assert_eq!(between_hosts.volume(0, resize).size_bytes, 2 << 30);
 }

@@ -45,6 +45,7 @@ fn moving(volume: VolumeId) -> VolumeReport {
         is_writing: false,
         vacated_below: Default::default(),
         left_jointly: None,
+        has_two_machines: false.into(),
         parents: Parents::Needed,
         serial: u64::MAX,
         step: Some(Move::Leave),

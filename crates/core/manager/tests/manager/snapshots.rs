@@ -94,6 +94,7 @@ fn send_report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: 
         is_writing: false,
         vacated_below: LayerId(vacated_below),
         left_jointly: None,
+        has_two_machines: false.into(),
         parents,
     }];
     let report = LaneReport { revision: 0, volumes, ..LaneReport::default() };

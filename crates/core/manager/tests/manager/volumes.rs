@@ -87,6 +87,7 @@ pub fn volume_report(of: &VolumeInfo, state: VolumeState) -> VolumeReport {
         is_writing: false,
         vacated_below: Default::default(),
         left_jointly: None,
+        has_two_machines: false.into(),
         parents: holdfast_wire::control::Parents::Needed,
     }
 }

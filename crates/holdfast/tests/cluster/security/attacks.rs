@@ -100,6 +100,7 @@ fn serving(volume: VolumeId, generation: u64, step: Option<Move>) -> VolumeRepor
         is_writing: false,
         vacated_below: LayerId(0),
         left_jointly: None,
+        has_two_machines: false.into(),
         parents: Parents::Needed,
         remote_clients: 0,
         serial: 0,

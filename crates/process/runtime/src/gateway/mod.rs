@@ -10,6 +10,7 @@ mod guest_process;
 mod lane_loop;
 mod ledger;
 mod mapped_region;
+mod migrations;
 mod notes;
 mod remote;
 mod shared_host;
@@ -42,12 +43,15 @@ use self::shared_host::SharedHost;
 /// For the fuzzer.
 #[doc(hidden)]
 pub use self::{ledger::Ledger, notes::recall as recall_notes};
+use crate::daemon::{Termination, Wish};
 use crate::http_server::HttpServer;
 use crate::tls::Task;
 use crate::{ClusterFile, Reactor, Waiting, entropy, listen, metrics, now, workers};
 
 /// A killed predecessor keeps its locks until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+/// One guest must not keep its host from being upgraded.
+const MIGRATION_PATIENCE: Duration = Duration::from_secs(600);
 
 pub struct GatewayConfig {
     pub name: String,
@@ -104,6 +108,7 @@ struct Shared {
     /// One for each lane.
     doors: Vec<Door>,
     stopping: AtomicBool,
+    migrations: migrations::Migrations,
 }
 
 impl Shared {
@@ -160,6 +165,7 @@ impl Gateway {
             keyring: keyring.clone(),
             doors,
             stopping: AtomicBool::new(false),
+            migrations: migrations::Migrations::default(),
         });
         let _remote =
             tcp.map(|tcp| remote::offer(tcp, config.nbd_access, shared.clone())).transpose()?;
@@ -194,6 +200,21 @@ impl Gateway {
         workers::start(loops, &config.waiting)?;
         tracing::info!(lanes = info.lanes, "volumes will be at {}/NAME.sock", info.socket_dir);
         Ok(Self { shared, host, lanes: stopped, _remote, _metrics: metrics })
+    }
+
+    /// Waits until no guest's migration depends on its present connection, or else for ten minutes.
+    pub fn await_migrations(&self, termination: &mut Termination) -> Wish {
+        let (guests, began) = (self.shared.migrations.count(), Instant::now());
+        if guests > 0 {
+            tracing::info!(guests, "the reload waits for migrations from this host to end");
+        }
+        while self.shared.migrations.count() > 0 && began.elapsed() < MIGRATION_PATIENCE {
+            if termination.must_stop() {
+                return Wish::Stop;
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+        Wish::Reload
     }
 
     /// Takes no more requests, and gives those in progress a moment to finish. Writes that are

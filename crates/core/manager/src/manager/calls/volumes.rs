@@ -34,7 +34,7 @@ pub fn decide(
         Request::Grow { name, size_bytes, token } => {
             volumes::resize(view, name, *size_bytes, Some(*token))?.map(shown)
         }
-        Request::Reconnect { name } => volumes::reconnect(map, name)?.map(shown),
+        Request::Reconnect { name } => volumes::reconnect(view, name)?.map(shown),
         Request::Limit { name, limits } => volumes::limit(map, name, *limits)?.map(shown),
         Request::Delete { name, id, with_snapshots } => {
             trash::delete(view, (name, id), *with_snapshots, true)?.map(done)

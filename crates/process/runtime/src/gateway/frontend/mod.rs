@@ -22,6 +22,7 @@ use mio::{Registry, Token};
 pub use self::descriptors::refuse as refuse_descriptors;
 pub use self::nbd::{Buffered, MOST_BUFFERED_BYTES, Negotiated};
 pub use self::translate::{ByFullName, contexts, departed, export, is_departed};
+use super::migrations::Migrations;
 
 const REQUESTS_PER_TURN: usize = 128;
 /// Set in a client's token, it stands for that client's bell.
@@ -105,6 +106,7 @@ pub struct Seat {
     pub serial: String,
     pub closer: Closer,
     pub buffered: Buffered,
+    pub migrations: Migrations,
 }
 
 /// A connection's token is also its id, and is never used again.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use holdfast_block::Time;
-use holdfast_gateway::{Answer, Asked, ClientId, Completion, Error, Lane, Pin, Request};
+use holdfast_gateway::{Answer, Asked, ClientId, Completion, Error, Lane, Life, Pin, Request};
 use holdfast_nbd::server::Export;
 use holdfast_vhost::{Device, Disk, Outcome, Tag, Taken};
 use mio::Token;
@@ -15,12 +15,15 @@ use mio::net::UnixStream;
 use rustc_hash::FxHashMap;
 
 use super::{BELL, End, Frontend, Input, REQUESTS_PER_TURN, Seat, Signal, client_id, translate};
+use crate::gateway::migrations::{Migrant, Migrations};
 use crate::now;
 
 /// Of writes, which take time to copy even if the volume then refuses them.
 const BYTES_PER_TURN: usize = 1 << 20;
 /// How long writes that found no space wait for their next try.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How often the lane is asked about requests that it has had held back.
+const REVIEW_PAUSE: Duration = Duration::from_millis(50);
 
 struct VhostUser {
     id: ClientId,
@@ -32,12 +35,17 @@ struct VhostUser {
     /// The guest may want an interrupt.
     has_answers: bool,
     retry_at: Option<Time>,
+    /// As the lane knows it.
+    life: Life,
+    review_at: Option<Time>,
+    migrations: Migrations,
+    migrant: Option<Migrant>,
     /// Of the writes that are half done, and wait for space.
     pins: FxHashMap<Tag, Pin>,
 }
 
 pub fn open(socket: UnixStream, asked: Asked, seat: Seat) -> io::Result<Box<dyn Frontend>> {
-    let Seat { token, registry, export, serial, closer, .. } = seat;
+    let Seat { token, registry, export, serial, closer, migrations, .. } = seat;
     let size_bytes = if translate::is_departed(&export) { 0 } else { export.size };
     let disk = Disk { name: export.name, serial, size_bytes, read_only: export.read_only };
     let device = Device::new(socket, disk, closer, registry, [token, Token(token.0 | BELL)]);
@@ -49,6 +57,10 @@ pub fn open(socket: UnixStream, asked: Asked, seat: Seat) -> io::Result<Box<dyn 
         has_messages: false,
         has_answers: false,
         retry_at: None,
+        life: Life::Here,
+        review_at: None,
+        migrations,
+        migrant: None,
         pins: FxHashMap::default(),
     }))
 }
@@ -75,12 +87,24 @@ impl VhostUser {
         Ok(())
     }
 
+    /// Call it before taking requests, and whenever the guest may have shown life.
+    fn review_life(&mut self, lane: &mut Lane) -> Result<(), End> {
+        let life = self.device.life()?;
+        if (mem::replace(&mut self.life, life), life) != (Life::Here, Life::Here) {
+            let is_held_back = !lane.note_life(self.id, life);
+            self.device.hold_back(is_held_back);
+            self.review_at = is_held_back.then(|| lane.now() + REVIEW_PAUSE);
+        }
+        Ok(())
+    }
+
     fn converse(&mut self, lane: &mut Lane) -> Result<(), End> {
         let has_more = self.device.converse();
         if self.device.has_found_mark() {
             lane.bar(self.id);
         }
         self.has_messages = has_more?;
+        self.review_life(lane)?;
         self.drop_idle_pins();
         // A ring that has just started may hold requests whose kick went to another gateway.
         self.watch()
@@ -127,6 +151,7 @@ impl Frontend for VhostUser {
 
     fn read(&mut self, lane: &mut Lane) -> Result<Input, End> {
         self.watch()?;
+        self.review_life(lane)?;
         let (mut bytes, mut has_settled, mut input) = (0, false, Input::Ready);
         for _ in 0..REQUESTS_PER_TURN {
             if bytes >= BYTES_PER_TURN || !lane.has_room(self.id) {
@@ -152,6 +177,7 @@ impl Frontend for VhostUser {
             self.drop_idle_pins();
             self.has_answers = true;
         }
+        self.review_life(lane)?;
         Ok(input)
     }
 
@@ -193,6 +219,10 @@ impl Frontend for VhostUser {
             self.device.retry_deferred();
             self.watch()?;
         }
+        if self.review_at.is_some_and(|at| at <= lane.now()) {
+            self.review_life(lane)?;
+            self.watch()?;
+        }
         if mem::take(&mut self.has_answers) {
             self.has_messages |= self.device.notify()?;
             // An answer turns kicks off.
@@ -201,7 +231,9 @@ impl Frontend for VhostUser {
         if self.has_messages {
             self.converse(lane)?;
         }
-        Ok(if self.has_messages { Some(lane.now()) } else { self.retry_at })
+        self.migrant = self.device.has_unsent_pages().then(|| self.migrations.join());
+        let at_once = self.has_messages.then(|| lane.now());
+        Ok([at_once, self.retry_at, self.review_at].into_iter().flatten().min())
     }
 
     fn update(&mut self, export: &Export) {

@@ -1,0 +1,153 @@
+//! What a device makes of its guest's migrations. docs/design/gateway.md argues it.
+//!
+//! Invariants: a guest whose memory may lack pages that a gateway changed has lost its disk. And its
+//! [`Life`] is `Here` only for something that a stopped QEMU does not do.
+
+use vhost::vhost_user::message::{BackendReq, VhostUserHeaderFlag};
+
+use super::memo::{Known, Memo};
+use super::{Device, channel};
+use crate::ring::{Mark, Ring};
+use crate::{Error, Life};
+
+/// A QEMU that redials starts the rings at once, whether or not its guest runs. Any later start is for a
+/// guest that does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Opening {
+    Begun,
+    /// QEMU has been sent a question, which it answers when it is back in its main loop.
+    Asked,
+    /// It has gone on without answering. QEMU 6 answers at once, which shows nothing.
+    AwaitsAnswer,
+    Over,
+}
+
+impl Device {
+    /// It looks at the rings until it has found a sign.
+    pub fn life(&mut self) -> Result<Life, Error> {
+        let mut rings = self.queues.iter().filter_map(|it| it.running.as_ref());
+        if self.life != Life::Here
+            && self.memory.may_be_changed()
+            && rings.any(|it| it.ring.has_had_offers(&self.memory))
+        {
+            self.note_life()?;
+        }
+        Ok(self.life)
+    }
+
+    /// Leaves the requests in the rings, until the guest shows life.
+    pub fn hold_back(&mut self, is_held_back: bool) {
+        self.is_held_back = is_held_back;
+    }
+
+    pub(super) fn note_life(&mut self) -> Result<(), Error> {
+        self.remark(|it| if matches!(it, Mark::Stopped(_)) { Mark::Served } else { it })?;
+        self.memo.iter().for_each(|it| it.learn(Known::HasRun));
+        (self.life, self.is_held_back) = (Life::Here, false);
+        Ok(())
+    }
+
+    /// QEMU migrates a guest whether or not it has a disk, and the next process would be a stranger to its
+    /// gateway. So the news must travel in the guest's memory. Call it before finishing the command that failed.
+    pub fn mark_as_lost(&mut self) -> Result<(), Error> {
+        self.remark(|_| Mark::Lost)
+    }
+
+    /// Whether a ring was [so marked](Self::mark_as_lost) when it started, or came with memory that may be
+    /// stale. Every command must then fail.
+    pub fn has_found_mark(&self) -> bool {
+        self.has_found_mark
+    }
+
+    /// Whether the guest would lose its disk, if its migration ended after this connection and before the next.
+    pub fn has_unsent_pages(&self) -> bool {
+        let mut rings = self.queues.iter().filter_map(|it| it.running.as_ref());
+        self.memory.is_logging && rings.any(|it| it.ring.mark() == Mark::Unsent)
+    }
+
+    /// Call it before changing the guest's memory.
+    pub(super) fn mark_as_unsent(&mut self) -> Result<(), Error> {
+        if self.memory.is_logging { self.remark(|_| Mark::Unsent) } else { Ok(()) }
+    }
+
+    /// QEMU ends its logging only for a guest that runs, which has therefore stayed.
+    pub(super) fn end_logging(&mut self) -> Result<(), Error> {
+        self.remark(|_| Mark::Served)?;
+        if self.running_count() > 0 { self.note_life() } else { Ok(()) }
+    }
+
+    /// Once the last ring has stopped, QEMU reads the log.
+    pub(super) fn mark_as_stopped(&mut self) -> Result<(), Error> {
+        self.stopped.drain(..).try_for_each(|ring| ring.stop(&self.memory))
+    }
+
+    fn remark(&mut self, new: impl Fn(Mark) -> Mark) -> Result<(), Error> {
+        let running = self.queues.iter_mut().filter_map(|it| Some(&mut it.running.as_mut()?.ring));
+        let mut rings = self.stopped.iter_mut().chain(running);
+        rings.try_for_each(|ring| ring.set_mark(&self.memory, new(ring.mark())))
+    }
+
+    /// The question is whether it has heard of a change in the disk, which does no harm.
+    pub(super) fn ask_whether_open(&mut self) {
+        let (question, flags) = (BackendReq::CONFIG_CHANGE_MSG, VhostUserHeaderFlag::NEED_REPLY);
+        let ask = |socket| channel::send(socket, question.into(), flags, &[], &[]).is_ok();
+        if self.opening == Opening::Begun && self.back_channel.as_ref().is_some_and(ask) {
+            self.opening = Opening::Asked;
+        }
+    }
+
+    /// Call it while QEMU waits for a reply.
+    pub(super) fn look_for_answer(&mut self) {
+        let has_answered = || self.back_channel.as_ref().is_some_and(channel::has_input);
+        self.opening = match self.opening {
+            Opening::Asked if has_answered() => Opening::Begun,
+            Opening::Asked => Opening::AwaitsAnswer,
+            Opening::AwaitsAnswer if has_answered() => Opening::Over,
+            other => other,
+        };
+    }
+
+    /// Reads the past of a ring that is about to run. `base` is QEMU's count of its answers.
+    pub(super) fn take_over(&mut self, ring: &mut Ring, base: u16) -> Result<(), Error> {
+        let (found, known) = (ring.mark(), self.memo.as_ref().map(Memo::known));
+        let is_logging = self.memory.is_logging;
+        let has_arrived = known == Some(Known::Nothing) && found != Mark::None;
+        let may_be_stale = (found == Mark::Unsent && known < Some(Known::OwnsMarks))
+            || (has_arrived && base != ring.used_index());
+        if may_be_stale && !self.has_found_mark {
+            tracing::error!(
+                volume = self.disk.name,
+                "a guest was migrated or saved while its gateway was away, so its memory may lack what \
+                 it had read. It gets I/O errors; restart it"
+            );
+        }
+        self.has_found_mark |= may_be_stale || found == Mark::Lost;
+
+        if self.running_count() == 0 {
+            self.life = match (self.opening, known) {
+                (Opening::Over, _) => Life::Here,
+                _ if has_arrived => Life::MayNotHaveBegun,
+                _ if is_logging => Life::MayHaveLeft,
+                (_, Some(Known::HasRun)) => Life::Here,
+                _ => Life::Unknown,
+            };
+        }
+        // QEMU has dropped the last connection's log unread.
+        if !std::mem::replace(&mut self.has_started, true) && is_logging {
+            self.memory.mark_all_changed();
+        }
+        let unmoved = Mark::stopped_at(ring.found_until());
+        let has_moved = has_arrived && matches!(found, Mark::Stopped(_)) && found != unmoved;
+        let mark = match found {
+            _ if self.has_found_mark => Mark::Lost,
+            _ if self.life == Life::MayNotHaveBegun && !has_moved => unmoved,
+            // Release 2 did not say whether it had changed anything.
+            Mark::Unsent | Mark::None if is_logging => Mark::Unsent,
+            _ => Mark::Served,
+        };
+        self.memo.iter().filter(|_| !has_arrived).for_each(|it| it.learn(Known::OwnsMarks));
+        ring.set_mark(&self.memory, mark)?;
+        self.opening = Opening::Over;
+        if has_moved || self.life == Life::Here { self.note_life() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,120 @@
+//! Gateways that die, and QEMUs that redial, while a guest migrates.
+
+use super::*;
+use crate::Life;
+
+const LOG_ALL: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();
+
+impl Rig {
+    fn running() -> Self {
+        let mut rig = Self::new(true);
+        rig.write_once();
+        rig
+    }
+
+    fn write_once(&mut self) {
+        self.offer([write(0)]);
+        self.take_all().0.into_iter().for_each(|it| self.finish(it));
+        assert_eq!(self.answers().len(), 1);
+    }
+
+    fn stop(&mut self) {
+        let frontend = self.client.frontend.clone();
+        let qemu = thread::spawn(move || frontend.get_vring_base(0).unwrap());
+        while !qemu.is_finished() {
+            self.device.converse().unwrap();
+            self.take_all().0.into_iter().for_each(|it| self.finish(it));
+            self.device.notify().unwrap();
+        }
+    }
+
+    /// The memory is now another QEMU's, which redials.
+    fn arrive(&mut self) {
+        (self.client.memo, self.client.features) = (None, self.client.features & !LOG_ALL);
+        self.restart_gateway();
+    }
+
+    fn redial_while_logging(&mut self) -> File {
+        self.client.features |= LOG_ALL;
+        self.restart_gateway();
+        self.begin_migration()
+    }
+
+    fn life(&mut self) -> Life {
+        self.device.life().unwrap()
+    }
+}
+
+#[test]
+fn all_memory_is_sent_again_when_a_log_was_lost() {
+    let mut rig = Rig::running();
+    rig.begin_migration();
+    rig.write_once();
+    let (log, mut bits) =
+        (rig.redial_while_logging(), [0; MEMORY_BYTES.div_ceil(8 * 4096) as usize]);
+    log.read_exact_at(&mut bits, 0).unwrap();
+    assert_eq!(bits.iter().map(|it| u64::from(it.count_ones())).sum::<u64>(), MEMORY_BYTES / 4096);
+    rig.stop();
+    rig.arrive();
+    assert!(!rig.device.has_found_mark());
+}
+
+#[test]
+fn a_guest_that_arrives_without_its_last_pages_has_lost_its_disk() {
+    for (has_changed, redials) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut rig = Rig::running();
+        rig.begin_migration();
+        if has_changed {
+            rig.write_once();
+        }
+        (0..redials).for_each(|_| drop(rig.redial_while_logging()));
+        assert_eq!(rig.device.has_unsent_pages(), has_changed);
+        rig.arrive();
+        assert_eq!(rig.device.has_found_mark(), has_changed);
+        rig.restart_gateway();
+        assert_eq!(rig.device.has_found_mark(), has_changed);
+    }
+}
+
+#[test]
+fn a_guest_that_stays_needs_no_log() {
+    let mut rig = Rig::running();
+    rig.begin_migration();
+    rig.write_once();
+    rig.restart_gateway();
+    assert_eq!((rig.device.has_found_mark(), rig.life()), (false, Life::Here));
+    rig.arrive();
+    assert!(!rig.device.has_found_mark());
+}
+
+#[test]
+fn a_source_that_redials_may_have_left_until_its_logging_ends() {
+    let mut rig = Rig::running();
+    rig.offer([write(1)]);
+    rig.redial_while_logging();
+    assert_eq!(rig.life(), Life::MayHaveLeft);
+    let Client { frontend, features, .. } = &rig.client;
+    obey(&mut rig.device, || frontend.set_features(features & !LOG_ALL));
+    assert_eq!(rig.life(), Life::Here);
+}
+
+#[test]
+fn a_destination_that_redials_has_not_begun_until_its_guest_offers_more() {
+    for is_away_meanwhile in [false, true] {
+        let mut rig = Rig::running();
+        rig.offer([write(1)]);
+        rig.arrive();
+        for _ in 0..2 {
+            rig.device.hold_back(true);
+            assert_eq!((rig.life(), rig.take_all().1), (Life::MayNotHaveBegun, Vec::new()));
+            rig.restart_gateway();
+        }
+        rig.device.hold_back(true);
+        rig.offer([write(2)]);
+        if is_away_meanwhile {
+            rig.restart_gateway();
+        }
+        assert!(rig.device.has_requests());
+        assert_eq!((rig.take_all().1, rig.life()), (vec![write(1), write(2)], Life::Here));
+    }
+}

@@ -1,0 +1,161 @@
+//! Linux guests on vhost-user-blk, whose QEMUs redial during and after a migration.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use holdfast_campaign::guests::{Frontend, Image, Machine};
+use holdfast_campaign::{Cluster, eventually};
+use serde_json::json;
+
+use crate::qemu::await_holder;
+use crate::support::{connect, spec, spec_with};
+
+fn write(word: &str) -> String {
+    format!("yes {word} | dd of=/dev/vda bs=4k count=1 iflag=fullblock oflag=direct conv=fsync")
+}
+
+struct Pair {
+    source: Machine,
+    /// It waits to be continued.
+    destination: Machine,
+    address: String,
+    cluster: Cluster,
+}
+
+impl Pair {
+    fn new() -> Result<Self> {
+        let cluster = Cluster::up(spec_with("--gateways 2"))?;
+        cluster.run("volume create disk --size 64M")?;
+        let image = Image::beside(&spec().program)?;
+        let disks = |gateway| Frontend::VhostUser.disks(&cluster, &["disk"], Some(gateway));
+        let source = Machine::boot(&image, &cluster, &disks("gateway1")?)?;
+        let held = [disks("gateway2")?, vec!["-S".into()]].concat();
+        let (destination, address) = Machine::receive(&image, &cluster, &held)?;
+        Ok(Self { source, destination, address, cluster })
+    }
+
+    fn begin(&mut self) -> Result<()> {
+        self.source.monitor().call("migrate-set-parameters", json!({"max-bandwidth": 1 << 16}))?;
+        self.source.monitor().call("migrate", json!({"uri": self.address}))?;
+        eventually("the migration to begin", || {
+            let state = self.source.monitor().call("query-migrate", json!({}))?;
+            Ok((state["status"] == "active").then_some(()))
+        })
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.source
+            .monitor()
+            .call("migrate-set-parameters", json!({"max-bandwidth": 1_u64 << 40}))?;
+        self.destination.await_status("paused")?;
+        self.source.await_status("postmigrate")
+    }
+
+    /// Both ends are left with that write in their rings.
+    fn migrate_while_writing(&mut self, word: &str) -> Result<()> {
+        self.cluster.kill(&["gateway1"])?;
+        self.source.run(&format!("({}; touch /written) >/dev/null 2>&1 &", write(word)))?;
+        self.source.run("until grep -q '1$' /sys/block/vda/inflight; do sleep 0.1; done")?;
+        self.begin()?;
+        self.finish()?;
+        self.cluster.start(&["gateway1"])
+    }
+
+    fn restart_destinations_gateway(&mut self) -> Result<()> {
+        self.cluster.kill(&["gateway2"])?;
+        await_link(&mut self.destination, false)?;
+        self.cluster.start(&["gateway2"])?;
+        await_link(&mut self.destination, true)
+    }
+}
+
+const AWAIT_WRITE: &str = "timeout 60 sh -c 'until [ -e /written ]; do sleep 0.1; done'";
+
+fn await_link(machine: &mut Machine, is_up: bool) -> Result<()> {
+    eventually("QEMU to notice its gateway", || {
+        let sockets = machine.monitor().call("query-chardev", json!({}))?.to_string();
+        Ok((sockets.contains("disconnected") != is_up).then_some(()))
+    })
+}
+
+#[test]
+fn a_destination_that_never_ran_neither_takes_the_volume_nor_writes() -> Result<()> {
+    let mut pair = Pair::new()?;
+    pair.migrate_while_writing("older")?;
+    pair.source.monitor().call("cont", json!({}))?;
+    pair.source.run(AWAIT_WRITE)?;
+    pair.restart_destinations_gateway()?;
+    thread::sleep(Duration::from_secs(1));
+    pair.source.run(&write("newer"))?;
+    pair.source.quit()?;
+    await_holder(&pair.cluster, 2)?;
+    thread::sleep(Duration::from_secs(1));
+    let uri = pair.cluster.run("volume uri disk --gateway gateway2")?;
+    assert_eq!(connect(&uri.trim().parse()?)?.read(0, 512)?[..5], *b"newer");
+    pair.cluster.finish()
+}
+
+#[test]
+fn a_destination_that_has_redialled_goes_on_with_the_write_that_came_with_it() -> Result<()> {
+    let mut pair = Pair::new()?;
+    pair.restart_destinations_gateway()?;
+    pair.migrate_while_writing("older")?;
+    pair.destination.monitor().call("cont", json!({}))?;
+    pair.destination.run(AWAIT_WRITE)?;
+    pair.destination.run(&write("newer"))?;
+    pair.cluster.finish()
+}
+
+#[test]
+fn a_guest_that_leaves_without_its_dirty_log_gets_errors_and_a_reload_waits() -> Result<()> {
+    for is_killed in [true, false] {
+        let mut pair = Pair::new()?;
+        pair.begin()?;
+        let read = "dd if=/dev/vda of=/dev/null bs=1M count=1 iflag=direct";
+        pair.source.run(read)?;
+        match is_killed {
+            true => pair.cluster.kill(&["gateway1"]),
+            false => pair.cluster.reload(&["gateway1"]),
+        }?;
+        thread::sleep(Duration::from_millis(200));
+        pair.source.monitor().call("stop", json!({}))?;
+        pair.finish()?;
+        pair.cluster.start(&pair.cluster.out_of_action())?;
+        pair.destination.monitor().call("cont", json!({}))?;
+        let outcome = pair.destination.run(read).map_err(|it| format!("{it:#}"));
+        let has_failed = outcome.as_ref().is_err_and(|it| it.contains("Input/output error"));
+        ensure!(if is_killed { has_failed } else { outcome.is_ok() }, "the read gave {outcome:?}");
+        pair.cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_grew_while_paused_sees_that_after_a_migration() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 32M")?;
+    let (image, disk) =
+        (Image::beside(&spec().program)?, Frontend::VhostUser.disk(&cluster, "disk")?);
+    let mut source = Machine::boot(&image, &cluster, &disk)?;
+    source.monitor().call("stop", json!({}))?;
+    cluster.run("volume resize disk --size 64M")?;
+    let (mut destination, address) = Machine::receive(&image, &cluster, &disk)?;
+    source.monitor().call("migrate", json!({"uri": address}))?;
+    destination.await_status("paused")?;
+    destination.monitor().call("cont", json!({}))?;
+    destination
+        .run("timeout 30 sh -c 'until grep -x 131072 /sys/block/vda/size; do sleep 0.1; done'")?;
+    cluster.finish()
+}
+
+#[test]
+fn the_guests_shell_runs_a_whole_command_though_a_job_ends_as_it_arrives() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let mut guest = Machine::boot(&Image::beside(&spec().program)?, &cluster, &[])?;
+    guest.run("sleep 1 >/dev/null 2>&1 &")?;
+    guest.type_ahead("echo first; ")?;
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(guest.run("echo second")?, "first\nsecond");
+    cluster.finish()
+}

@@ -68,9 +68,18 @@ class Attachments:
                 self._end(attachment["id"])
 
     def release_leftovers(self, volume: Json) -> None:
-        """For a volume that Cinder takes to be detached. A service that died may have left it attached."""
-        if volume["attachments"] and not volume["clients"]:
-            self.release(volume["name"], None)
+        """For a volume that Cinder takes to be detached. A service that died may have left it attached.
+
+        An instance's attachment is never a leftover, since a guest that is stopped or redialling shows no client either.
+        """
+        for it in volume["attachments"]:
+            if not (User.service(it["gateway"]).has(it) and it["ready"] and not it["clients"]):
+                raise Conflict(
+                    f"{volume['name']} may be in use at gateway {it['gateway']}. "
+                    f"If it is not, run `holdfast volume detach {volume['name']}`"
+                )
+        for it in reversed(volume["attachments"]):
+            self._end(it["id"], may_force=False)
 
     @contextlib.contextmanager
     def borrowed(self, volume: str, gateway: str) -> Iterator[str]:
@@ -85,7 +94,7 @@ class Attachments:
         if self._api.get(path("volumes", volume))["released"] < generation:
             raise Conflict(f"gateway {gateway} lost {volume} before it had saved every write; try again")
 
-    def _end(self, attachment: str) -> None:
+    def _end(self, attachment: str, may_force: bool = True) -> None:
         release = path("attachments", attachment, "release")
         self._api.post(release, force=False)
         heard = 0.0
@@ -99,6 +108,6 @@ class Attachments:
                 return
             if shown["ready"]:
                 heard = waited
-            elif waited - heard > RESTART_SECONDS:
+            elif may_force and waited - heard > RESTART_SECONDS:
                 LOG.warning("Gateway %(gateway)s is silent, so %(volume)s is taken from it by force", shown)
                 self._api.post(release, force=True)

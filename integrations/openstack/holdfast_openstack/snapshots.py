@@ -48,6 +48,13 @@ class Snapshots:
             shown = self._api.get(path("volumes", volume, "snapshots", name))
             self._api.delete(path("volumes", volume, "snapshots", name, id=shown["id"]))
 
+    def discard_all(self, volume: str, prefix: str) -> None:
+        """Those that a call which was cut off left exported, and which would therefore keep their volume."""
+        for it in self._api.get(path("volumes", volume, "snapshots")):
+            if it["name"].startswith(prefix) and it["exports"]:
+                self._api.delete(path("volumes", volume, "snapshots", it["name"], "export"))
+                self.delete(volume, it["name"])
+
     @contextlib.contextmanager
     def temporary(self, volume: str, name: str) -> Iterator[None]:
         try:
@@ -60,8 +67,8 @@ class Snapshots:
     def exported(self, volume: str, name: str, gateway: str) -> Iterator[str]:
         """Yields the URI at which that gateway's host can read it."""
         export = path("volumes", volume, "snapshots", name, "export")
-        self._api.post(export, gateway=gateway)
         try:
+            self._api.post(export, gateway=gateway)
             for _ in self._api.polls(f"gateway {gateway} to serve {volume}@{name}"):
                 exports = self._api.get(path("volumes", volume, "snapshots", name))["exports"]
                 if uris := [it["uri"] for it in exports if it["gateway"] == gateway and it["serving"]]:

@@ -1,6 +1,7 @@
 """The Cinder driver.
 
-Invariant: it keeps no state, so any call may be cut off and repeated, by this process or by another.
+Invariant: it keeps no state of its own, so any call may be cut off and repeated, by this process or by another.
+Deleting the record of a call that failed removes all that the call made, and nothing else.
 """
 
 from __future__ import annotations
@@ -25,9 +26,10 @@ from ..attachments import Attachments, User
 from ..connection import PROTOCOL, Guest, address_of
 from ..snapshots import Snapshots, token
 from . import connector as brick
-from . import existing, images
-from .existing import GIB, LABEL
+from . import existing, images, ownership
+from .existing import GIB
 from .limits import limits_of
+from .ownership import LABEL, TENANT_LABEL, identity
 
 LOG = log.getLogger(__name__)
 OPTIONS = [
@@ -47,7 +49,7 @@ brick.register()
 
 # Holdfast refuses a clone that would have more.
 MOST_ANCESTORS = 5
-TENANT_LABEL = "openstack/project"
+UPLOAD = "upload-"
 
 Updates = tuple[Json | None, list[Json] | None]
 
@@ -55,11 +57,6 @@ Updates = tuple[Json | None, list[Json] | None]
 def snapshot_name(snapshot: objects.Snapshot) -> str:
     """One that was taken over, or taken with its group, has a name that Cinder did not choose."""
     return str(snapshot.provider_location or snapshot.name)
-
-
-def identity(volume: objects.Volume) -> Json:
-    # Nova gives the id as the serial number, and virtio shows 20 characters of it.
-    return {"serial": volume.id[:20], "labels": {LABEL: volume.id, TENANT_LABEL: volume.project_id}}
 
 
 class Driver(driver.VolumeDriver):
@@ -139,9 +136,15 @@ class Driver(driver.VolumeDriver):
                 luks.format(uri)
 
     def delete_volume(self, volume: objects.Volume) -> None:
+        if ownership.is_half_adopted(volume):
+            return ownership.give_back(self._api, volume)
+        self._drop_source_snapshots(volume)
         try:
             shown = self._api.get(path("volumes", volume.name))
+            if LABEL not in shown["labels"]:
+                raise api.Conflict(f"it lacks the label {LABEL}, so it may not be Cinder's; use `cinder unmanage`")
             self._attachments.release_leftovers(shown)
+            self._snapshots.discard_all(volume.name, UPLOAD)
             purge = self.configuration.holdfast_purge
             self._api.delete(path("volumes", volume.name, id=shown["id"], with_snapshots=True, purge=purge))
         except api.NotFound:
@@ -149,6 +152,15 @@ class Driver(driver.VolumeDriver):
         except api.Conflict as error:
             LOG.error("Holdfast keeps %s: %s", volume.name, error)
             raise exception.VolumeIsBusy(volume_name=volume.name) from error
+
+    def _drop_source_snapshots(self, clone: objects.Volume) -> None:
+        """Those that were taken only to make it."""
+        if clone.source_volid:
+            with contextlib.suppress(exception.VolumeNotFound):
+                source = objects.Volume.get_by_id(clone.obj_context.elevated(), clone.source_volid)
+                self._snapshots.delete(source.name, f"clone-{clone.id}")
+                if clone.group_id:
+                    self._snapshots.delete(source.name, f"group-{clone.group_id}")
 
     def extend_volume(self, volume: objects.Volume, new_size: int) -> None:
         if self._fit(volume.name, volume.volume_type_id, new_size)["attachments"]:
@@ -163,19 +175,20 @@ class Driver(driver.VolumeDriver):
 
     def update_migrated_volume(
         self, ctxt: Any, volume: objects.Volume, new_volume: objects.Volume, original_volume_status: str
-    ) -> None:
-        """It keeps the name that it was made with, which Cinder records."""
+    ) -> Json:
+        """It keeps the name that it was made with. The record that is deleted next gets only the keys given here."""
         self._api.post(path("volumes", new_volume.name, "settings"), labels=identity(volume)["labels"])
+        return {"_name_id": new_volume.name_id, "provider_location": new_volume.provider_location}
 
     def _limits(self, type_id: str | None, gib: int) -> Json:
         return limits_of(volume_types.get_volume_type_qos_specs(type_id)["qos_specs"] if type_id else None, gib)
 
     def _fit(self, name: str, type_id: str | None, gib: int) -> Json:
         """Gives it this size, and the limits that its type has at that size."""
-        shown = self._api.post(path("volumes", name, "limits"), **self._limits(type_id, gib))
-        if shown["size_bytes"] < gib * GIB:
-            shown = self._api.post(path("volumes", name, "resize"), size_bytes=gib * GIB)
-        return dict(shown)
+        limits = self._limits(type_id, gib)
+        if self._api.get(path("volumes", name))["size_bytes"] < gib * GIB:
+            self._api.post(path("volumes", name, "resize"), size_bytes=gib * GIB)
+        return dict(self._api.post(path("volumes", name, "limits"), **limits))
 
     # Snapshots and clones
 
@@ -209,6 +222,8 @@ class Driver(driver.VolumeDriver):
             else:
                 with self._snapshots.temporary(src_vref.name, name := f"clone-{volume.id}"):
                     self._clone(volume, src_vref.name, name)
+        else:
+            self._drop_source_snapshots(volume)
         self._finish_clone(volume)
 
     def _clone(self, volume: objects.Volume, source: str, snapshot: str) -> None:
@@ -281,7 +296,7 @@ class Driver(driver.VolumeDriver):
                 images.write(file, uri, luks)
 
     def copy_volume_to_image(self, context: Any, volume: objects.Volume, image_service: Any, image_meta: Json) -> None:
-        name = f"upload-{image_meta['id']}"
+        name = f"{UPLOAD}{image_meta['id']}"
         with image_utils.temporary_file() as file:
             with (
                 self._snapshots.temporary(volume.name, name),
@@ -306,6 +321,8 @@ class Driver(driver.VolumeDriver):
     def delete_group_snapshot(self, context: Any, group_snapshot: Any, snapshots: Sequence[Any]) -> Updates:
         for snapshot in snapshots:
             self.delete_snapshot(snapshot)
+            # Cinder learns this name only if taking it succeeded.
+            self._snapshots.delete(snapshot.volume_name, f"group-{group_snapshot.id}")
         return None, None
 
     def create_group_snapshot(self, context: Any, group_snapshot: Any, snapshots: Sequence[Any]) -> Updates:
@@ -354,10 +371,14 @@ class Driver(driver.VolumeDriver):
 
     def manage_existing(self, volume: objects.Volume, existing_ref: Mapping[str, str]) -> None:
         shown = self._existing_volume(volume, existing_ref)
-        self._fit(shown["name"], volume.volume_type_id, existing.gibibytes(shown))
-        # From here on, deleting Cinder's volume deletes the data. So whatever can be refused has come first.
-        self._api.post(path("volumes", shown["name"], "rename"), id=shown["id"], to=volume.name)
-        self._api.post(path("volumes", volume.name, "settings"), **identity(volume))
+        ownership.begin_adoption(volume, shown)
+        with contextlib.ExitStack() as undo:
+            undo.callback(ownership.give_back, self._api, volume)
+            # Of two records that want it, only one can rename it. Growth cannot be undone, so it comes last.
+            self._api.post(path("volumes", shown["name"], "rename"), id=shown["id"], to=volume.name)
+            self._api.post(path("volumes", volume.name, "settings"), **identity(volume))
+            self._fit(volume.name, volume.volume_type_id, existing.gibibytes(shown))
+            undo.pop_all()
 
     def _existing_volume(self, volume: objects.Volume, reference: Mapping[str, str]) -> Json:
         if renamed := self._api.find(path("volumes", volume.name)):
@@ -369,7 +390,7 @@ class Driver(driver.VolumeDriver):
 
     def unmanage(self, volume: objects.Volume) -> None:
         with contextlib.suppress(api.NotFound):
-            self._api.post(path("volumes", volume.name, "settings"), labels={LABEL: None, TENANT_LABEL: None})
+            ownership.unlabel(self._api, volume)
 
     def get_manageable_volumes(self, cinder_volumes: Any, *paging: Any) -> list[Json]:
         return list(volume_utils.paginate_entries_list(existing.volumes(self._api), *paging))

@@ -6,10 +6,9 @@ from typing import Any
 from cinder import exception
 
 from ..api import Api, Json, path
+from .ownership import LABEL
 
 GIB = 1 << 30
-# A volume that Cinder manages has its id under this label.
-LABEL = "openstack/volume"
 
 
 def gibibytes(shown: Json) -> int:

@@ -1,6 +1,7 @@
 """The driver with Cinder's own objects and database. No OpenStack service runs."""
 
 import uuid
+from pathlib import Path
 
 import pytest
 from cinder import objects
@@ -11,6 +12,7 @@ from cinder import context
 from cinder.common import config
 from cinder.db import api as database
 from cinder.db import models
+from cinder.image import image_utils
 from cinder.volume import configuration, qos_specs, volume_types
 from holdfast_openstack.cinder.connector import VolumeFile
 from holdfast_openstack.cinder.driver import Driver
@@ -80,6 +82,26 @@ class Cinder:
 
     def read(self, volume, length=3):
         return self.use(volume, lambda it: it.get(length))
+
+
+class Glance:
+    """A stand-in, with one raw image."""
+
+    def __init__(self, data):
+        self.data = data
+
+    def fetch_to_raw(self, context, service, image, file, *args, **kwargs):
+        Path(file).write_bytes(self.data)
+
+    def update(self, context, image, metadata, file, **kwargs):
+        self.data = file.read(len(self.data))
+
+
+@pytest.fixture
+def glance(monkeypatch):
+    glance = Glance(b"plain text" * 1024 + bytes(1 << 20))
+    monkeypatch.setattr(image_utils, "fetch_to_raw", glance.fetch_to_raw)
+    return glance
 
 
 @pytest.fixture(scope="session")

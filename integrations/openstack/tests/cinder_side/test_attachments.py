@@ -1,5 +1,7 @@
 """Nova's sequences of calls, with a plain NBD client as the guest."""
 
+import time
+
 import pytest
 from cinder import exception
 from holdfast_openstack import api
@@ -63,6 +65,33 @@ def test_a_volume_that_a_dead_service_left_attached_can_be_deleted(cinder, clust
     cinder.driver.initialize_connection(volume, {"host": "gateway1"})
     cinder.driver.delete_volume(volume)
     assert volume.name not in cluster.run("volume list")
+
+
+@pytest.mark.parametrize("connector", [nova(2), {"host": "gateway2"}])
+def test_nothing_is_deleted_or_reverted_while_its_gateway_is_silent(cinder, cluster, connector):
+    volume = cinder.volume(b"old")
+    cinder.driver.create_snapshot(snapshot := cinder.snapshot_record(volume))
+    with cinder.open(volume, connector) as guest:
+        guest.put(b"new")
+    cluster.run("local stop gateway2")
+    try:
+        while cluster.show(volume)["attachments"][0]["ready"]:
+            time.sleep(0.1)
+        with pytest.raises(exception.VolumeIsBusy):
+            cinder.driver.delete_volume(volume)
+        with pytest.raises(api.Conflict, match="may be in use"):
+            cinder.driver.revert_to_snapshot(cinder.context, volume, snapshot)
+    finally:
+        cluster.run("local start")
+    with cinder.open(volume, connector) as guest:
+        assert guest.get() == b"new"
+
+
+def test_a_stopped_instances_volume_is_not_deleted(cinder, cluster):
+    cinder.driver.initialize_connection(volume := cinder.volume(), nova(2))
+    with pytest.raises(exception.VolumeIsBusy):
+        cinder.driver.delete_volume(volume)
+    assert attached(cluster, volume) == [("gateway2", "active")]
 
 
 def test_a_dead_host_loses_its_volumes_and_gets_no_more(cinder, cluster):

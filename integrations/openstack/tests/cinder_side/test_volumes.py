@@ -3,12 +3,10 @@
 import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from cinder import exception, objects
 from cinder.db import api as db
-from cinder.image import image_utils
 from cinder.volume import group_types
 from holdfast_openstack import api
 
@@ -178,24 +176,39 @@ def test_an_existing_volume_and_its_snapshot_are_taken_over_only_once(cinder, cl
     assert cinder.read(again) == b"xxx"
 
 
-class Glance:
-    """A stand-in, with one raw image."""
-
-    def __init__(self, data):
-        self.data = data
-
-    def fetch_to_raw(self, context, service, image, file, *args, **kwargs):
-        Path(file).write_bytes(self.data)
-
-    def update(self, context, image, metadata, file, **kwargs):
-        self.data = file.read(len(self.data))
+def test_a_refused_adoption_leaves_the_volume_as_it_was(cinder, cluster):
+    labels = " ".join(f"--label key{it}=value" for it in range(31))
+    cluster.run(f"volume create ledger --size 1100M --project openstack {labels}")
+    before, record = cluster.ask("volume show ledger"), cinder.record()
+    with pytest.raises(api.Error, match="labels"):
+        cinder.driver.manage_existing(record, {"source-name": "ledger"})
+    cinder.driver.delete_volume(record)
+    after = cluster.ask("volume show ledger")
+    assert all(after[key] == before[key] for key in ("id", "size_bytes", "labels", "serial"))
 
 
-@pytest.fixture
-def glance(monkeypatch):
-    glance = Glance(b"plain text" * 1024 + bytes(1 << 20))
-    monkeypatch.setattr(image_utils, "fetch_to_raw", glance.fetch_to_raw)
-    return glance
+def test_an_adoption_that_failed_under_release_2_is_not_erased(cinder, cluster):
+    unlabelled, labelled = cinder.record(), cinder.volume(status="error_managing_deleting")
+    cluster.run(f"volume create {unlabelled.name} --size 1G --project openstack")
+    with pytest.raises(exception.VolumeIsBusy):
+        cinder.driver.delete_volume(unlabelled)
+    cinder.driver.delete_volume(labelled)
+    assert [cluster.show(it)["labels"] for it in (unlabelled, labelled)] == [{}, {}]
+
+
+def test_a_refused_extension_leaves_the_limits(cinder, cluster):
+    volume = cinder.volume(volume_type_id=cinder.type(total_iops_sec_per_gb="1"))
+    with pytest.raises(api.Error):
+        cinder.driver.extend_volume(volume, 1 << 20)
+    assert cluster.show(volume)["limits"]["iops"] == 1
+
+
+def test_a_migration_keeps_the_serial_and_has_cinder_swap_the_names(cinder, cluster):
+    original = cinder.record()
+    target = cinder.volume(migration_status=f"target:{original.id}")
+    assert cluster.show(target)["serial"] == original.id[:20]
+    swapped = cinder.driver.update_migrated_volume(cinder.context, original, target, "in-use")
+    assert swapped == {"_name_id": target.id, "provider_location": None}
 
 
 def test_an_image_replaces_old_data_with_its_zeros_too_and_is_uploaded_while_attached(cinder, cluster, glance):

@@ -2,8 +2,10 @@
 
 Invariant: a request is repeated at one manager after another until one answers it, so callers send only what is safe
 to repeat. Every change names a revision, so a try that arrives after its call has returned undoes nothing.
+That is never renewed once a try may have taken effect.
 """
 
+import copy
 import http.client
 import json
 import logging
@@ -62,7 +64,13 @@ def path(*parts: str, **query: str | int) -> str:
 class Api:
     def __init__(self, managers: Sequence[str], credential: str, timeout: float) -> None:
         self._managers, self._credential, self._timeout = list(managers), pathlib.Path(credential), timeout
-        self._preferred = 0
+        self._seen: int | None = None
+
+    def as_of_now(self) -> "Api":
+        """For a caller that looks before it destroys. Its changes raise `Outdated` if what it saw has changed."""
+        looking = copy.copy(self)
+        looking._seen = self.get(path("revision"))["revision"]
+        return looking
 
     def get(self, target: str) -> Any:
         return self._call("GET", target, None)
@@ -98,23 +106,28 @@ class Api:
     def _call(self, method: str, target: str, body: Json | None) -> Any:
         headers = {"content-type": "application/json"} if body else {}
         tls, failures = self._tls(), dict[str, str]()
+        seen, may_have_acted = self._seen, False
         try:
             for _ in self.polls(f"a manager to answer {method} {target}"):
-                turn = self._preferred
-                manager = self._managers[turn]
+                manager, is_sent = self._managers[0], False
                 try:
-                    if method != "GET" and "holdfast-seen" not in headers:
-                        headers["holdfast-seen"] = str(
-                            _ask(manager, tls, "GET", path("revision"), None, {})["revision"]
-                        )
+                    if method != "GET":
+                        if seen is None:
+                            seen = _ask(manager, tls, "GET", path("revision"), None, {})["revision"]
+                        headers["holdfast-seen"], is_sent = str(seen), True
                     return _ask(manager, tls, method, target, body, headers)
-                except Outdated:
-                    # The caller is still waiting, so it still wants this.
-                    del headers["holdfast-seen"]
                 except (Unavailable, OSError, http.client.HTTPException) as error:
                     LOG.debug("Manager %s failed %s %s: %s", manager, method, target, error)
                     failures[manager] = str(error)
-                    self._preferred = (turn + 1) % len(self._managers)
+                    may_have_acted |= is_sent and not isinstance(error, ConnectionRefusedError)
+                    self._managers[:] = sorted(self._managers, key=manager.__eq__)
+                except Error as error:
+                    if may_have_acted:
+                        raise type(error)(f"{error}. An earlier try got no answer, and may have taken effect") from None
+                    if not isinstance(error, Outdated) or self._seen is not None:
+                        raise
+                    # Nothing has been done, and the caller is still waiting, so it still wants this.
+                    seen = None
         except Unavailable as error:
             raise Unavailable("; ".join([str(error), *(": ".join(it) for it in failures.items())])) from None
 

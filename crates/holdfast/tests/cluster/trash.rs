@@ -55,3 +55,36 @@ fn a_guest_gets_the_room_of_its_own_projects_trash_and_not_of_anothers() -> Resu
     expect_at(&mut open(&cluster, "theirs")?, 0, &noise(1, 8 * MIB))?;
     cluster.finish()
 }
+
+#[test]
+fn every_command_that_destroys_names_the_revision_that_it_saw() -> Result<()> {
+    let cluster = Cluster::up(one_drive_each())?;
+    cluster.run("volume create db --size 8M")?;
+    cluster.run("snapshot create db@old")?;
+    cluster.run("snapshot delete db@old")?;
+    cluster.run("volume delete db --purge")?;
+    let deletes = eventually("the audit log", || {
+        let log = cluster.run("audit --changes")?;
+        let lines = Vec::from_iter(log.lines().filter(|it| it.contains("DELETE")).map(str::to_owned));
+        Ok((lines.iter().any(|it| it.contains("purge=true"))).then_some(lines))
+    })?;
+    assert!(deletes.iter().all(|it| it.contains("as of revision")), "{deletes:#?}");
+    cluster.finish()
+}
+
+#[test]
+fn a_rollback_whose_first_try_waits_for_the_drives_says_that_it_may_yet_happen() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    cluster.run("volume create db --size 8M")?;
+    cluster.run("snapshot create db@old")?;
+    cluster.freeze(&["server2", "server3"])?;
+    let mut command = cluster.command("snapshot rollback db@old --purge");
+    let rollback = std::thread::spawn(move || refused(&mut command, "may yet be"));
+    eventually("its first try", || {
+        Ok(cluster.run("audit --changes")?.contains("/rollback").then_some(()))
+    })?;
+    cluster.kill(&["manager2", "manager3"])?;
+    rollback.join().unwrap()?;
+    cluster.start(&cluster.out_of_action())?;
+    cluster.finish()
+}

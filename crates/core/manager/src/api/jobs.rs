@@ -2,6 +2,8 @@
 //!
 //! Invariant: a job has no record of its own. Its id says what it is to bring about, and the map how far that is.
 
+use std::ops::Not;
+
 use holdfast_block::VolumeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -49,6 +51,9 @@ pub enum NewJob {
         with_snapshots: bool,
         #[serde(default)]
         purge: bool,
+        /// Takes it from any guest, in the same step. So a request that is refused disturbs nobody.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        force: bool,
     },
     /// It is left detached.
     Rename {
@@ -65,24 +70,31 @@ pub enum NewJob {
         token: u64,
         #[serde(default)]
         purge: bool,
+        /// As in a delete. The volume is then left detached.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        force: bool,
     },
     /// A clone that is detached is attached to this gateway meanwhile.
     Flatten { gateway: Option<String> },
 }
 
 impl NewJob {
+    pub(crate) fn is_forced(&self) -> bool {
+        matches!(self, Self::Delete { force: true, .. } | Self::Rollback { force: true, .. })
+    }
+
     /// The step that it is all for.
     pub(crate) fn main_step(&self, volume: &str) -> Request {
         let name = volume.to_owned();
         match self.clone() {
-            Self::Delete { id, with_snapshots, purge: true } => {
+            Self::Delete { id, with_snapshots, purge: true, .. } => {
                 Request::Delete { name, id: Some(id), with_snapshots }
             }
-            Self::Delete { id, with_snapshots, purge: false } => {
+            Self::Delete { id, with_snapshots, purge: false, .. } => {
                 Request::MoveToTrash { name, id: Some(id), with_snapshots }
             }
             Self::Rename { id, to } => Request::Rename { name, id, to },
-            Self::Rollback { snapshot, id, token, purge } => {
+            Self::Rollback { snapshot, id, token, purge, .. } => {
                 let snapshot = SnapshotName { volume: name, name: snapshot };
                 Request::Rollback { snapshot, id: Some(id), token: Some(token), purge }
             }

@@ -10,7 +10,7 @@
 use holdfast_block::LayerId;
 use holdfast_map::GatewayId;
 
-use super::jobs::JobId;
+use super::jobs::{Aim, JobId};
 use super::{affected, lookup, notices};
 use crate::api::{Error, ErrorKind, JobRequest, NewJob, ProjectRequest, Request, SnapshotName};
 use crate::etcd::Revision;
@@ -22,11 +22,15 @@ pub fn check(view: View, request: &Request, edit: &Edit, seen: Revision) -> Resu
     if topics(view, request, edit).iter().all(|topic| view.map.last_change(topic) <= seen) {
         return Ok(());
     }
-    Err(ErrorKind::Outdated.because(
+    Err(outdated())
+}
+
+pub fn outdated() -> Error {
+    ErrorKind::Outdated.because(
         "what this command is about has changed since the command was given, so it has gone no \
          further. An earlier try of it may have taken effect. Look again, and repeat it if it is \
          still wanted",
-    ))
+    )
 }
 
 fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
@@ -84,9 +88,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
             Vec::from_iter((!is_purged).then_some(Topic::Volume(id, Created)))
         }
         Request::Delete { name, .. } | Request::MoveToTrash { name, .. } => {
-            // They go with it, so its caller must have seen them all.
-            let snapshots = map.volume_named(name).into_iter().flat_map(|it| &it.history.snapshots);
-            of_volume(map, name, &Vec::from_iter(snapshots.map(|it| SnapshotTaken(it.top()))))
+            of_volume(map, name, &[Substance])
         }
         Request::CreateSnapshot { snapshot, .. } => {
             of_volume(map, &snapshot.volume, &[SnapshotDeleted])
@@ -95,8 +97,10 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
             let names = with.iter().chain([&snapshot.volume]);
             names.flat_map(|name| of_volume(map, name, &[SnapshotDeleted])).collect()
         }
-        Request::DeleteSnapshot { snapshot, .. } => of_snapshot(map, snapshot, |_| Vec::new()),
-        Request::Rollback { snapshot, .. } => of_snapshot(map, snapshot, |_| vec![Attachment]),
+        Request::DeleteSnapshot { snapshot, .. } => {
+            of_snapshot(map, snapshot, |it| vec![ExportBegun(it)])
+        }
+        Request::Rollback { snapshot, .. } => of_snapshot(map, snapshot, |_| vec![Substance]),
         Request::Export { snapshot, .. } => of_snapshot(map, snapshot, |it| vec![ExportEnded(it)]),
         Request::Unexport { snapshot } => of_snapshot(map, snapshot, |it| vec![ExportBegun(it)]),
         Request::DismissLoss { name } => {
@@ -126,6 +130,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         // The same work may have been asked for again.
         Request::Job(JobRequest::Cancel { id }) => match JobId::parse(id) {
             Some(JobId::Drain(it) | JobId::Remove(it)) => map.duties_around(&it),
+            Some(JobId::Volume(id, Aim::Import)) => vec![Topic::Volume(id, Substance)],
             Some(JobId::Volume(id, _)) => {
                 [Flattening, Errand].map(|it| Topic::Volume(id, it)).into()
             }

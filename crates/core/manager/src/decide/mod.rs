@@ -6,6 +6,7 @@
 pub mod affected;
 pub mod attachments;
 pub mod balance;
+pub mod bars;
 pub mod checks;
 pub mod clones;
 pub mod confinement;

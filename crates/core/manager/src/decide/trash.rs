@@ -84,18 +84,25 @@ pub fn put(
     if keep_seconds == 0 && !has_clones(map, volume) {
         return Ok(erase(map, volume).and(keep_deposed(map, volume)?));
     }
-    let mut next = volume.clone();
-    if volume.history.exports().next().is_some() {
-        next.history.snapshots.iter_mut().for_each(|it| it.exports.clear());
-        next.history.shape += 1;
-        return Ok(layers::save(map, next));
+    if let Some(edit) = end_exports(map, volume) {
+        return Ok(edit);
     }
+    let mut next = volume.clone();
     let name = std::mem::replace(&mut next.spec.name, format!("_trash.{}", volume.spec.id));
     next.trashed = Some(Trashed { name, deleted_at: view.fleet.unix_time, keep_seconds });
     end_doubts_if_purged(&mut next);
     next.attachments.deposed.clear();
     next.strike_lapsed_errand();
     Ok(at_once(map, next).and(keep_deposed(map, volume)?))
+}
+
+/// It is a step by itself on the way to the trash, since it must be saved first.
+pub fn end_exports(map: &Mirror, volume: &VolumeRecord) -> Option<Edit> {
+    volume.history.exports().next()?;
+    let mut next = volume.clone();
+    next.history.snapshots.iter_mut().for_each(|it| it.exports.clear());
+    next.history.shape += 1;
+    Some(layers::save(map, next))
 }
 
 /// Only an operator purges a volume that is in doubt, and but for its clones that would erase it at once.

@@ -98,7 +98,7 @@ impl Manager {
             } else if self.map.groups.is_empty() {
                 volumes::no_groups()
             } else {
-                no_majority("the command has done nothing")
+                no_majority("it has not acted on the request")
             };
             self.responses.push_back((call.id, Err(error)));
         }

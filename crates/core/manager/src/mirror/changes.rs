@@ -12,6 +12,7 @@ use holdfast_block::{GroupId, LayerId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord};
 use twox_hash::XxHash3_64;
 
+use super::harmless::is_harmless;
 use super::{Key, Mirror, Notices, Record, Scope, Snapshot, VolumeRecord};
 use crate::etcd::Revision;
 
@@ -38,6 +39,8 @@ pub enum Topic {
 pub enum Aspect {
     /// It got its name.
     Created,
+    /// Anything at all, unless it [is harmless](is_harmless) to a request that destroys.
+    Substance,
     /// It was attached or detached. A handover does not count, since gateways make those themselves.
     Attachment,
     /// It got a new generation, as in a handover.
@@ -153,6 +156,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
         |it: &Snapshot| new.history.snapshot_at(it.top()).is_none_or(|now| now.name != it.name);
     let mut aspects = vec![
         (Aspect::Created, old.spec.name != new.spec.name),
+        (Aspect::Substance, !is_harmless(old, new)),
         (Aspect::Attachment, is_replaced && !new.attachments.is_handed_over),
         (Aspect::Generation, old.generation != new.generation),
         (Aspect::Release, old.attachments.leaving != new.attachments.leaving),

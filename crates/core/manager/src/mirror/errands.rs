@@ -66,6 +66,7 @@ impl VolumeRecord {
             false => self.released == self.generation,
         };
         let is_as_left = match &errand.work {
+            Work::Delete { .. } | Work::Rollback { .. } if self.tenancy.is_protected => false,
             Work::Delete { layer, .. } => {
                 is_let_go && self.history.snapshots.last().is_none_or(|it| it.top() < *layer)
             }

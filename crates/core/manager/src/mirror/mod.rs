@@ -11,6 +11,7 @@ mod electorate;
 mod errands;
 mod follow;
 mod grants;
+mod harmless;
 mod history;
 mod intents;
 mod layout;

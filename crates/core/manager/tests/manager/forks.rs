@@ -126,7 +126,7 @@ fn assert_that_the_last_manager_only_gives_its_status(world: &mut World) {
         create("new", SIZE, 2),
     ] {
         let error = world.call(2, request).expect_err("a stale answer");
-        assert!(error.message.contains("the command has done nothing"), "{error:?}");
+        assert!(error.message.contains("it has not acted on the request"), "{error:?}");
     }
     assert_eq!(world.managers[2].fork.as_ref().unwrap().version(), version);
     world.status(2);

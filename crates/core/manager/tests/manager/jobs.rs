@@ -11,34 +11,34 @@ use crate::snapshots::{clone, run, take, world_with};
 use crate::volumes::{attach, grants, refusal, start, volume_report};
 use crate::world::{ManagerNode, World};
 
-fn attached() -> World {
+pub fn attached() -> World {
     let mut world = world_with("db");
     start(&mut world, 0, "a", 1);
     run(&mut world, [take("db@then"), attach("a", false)]);
     world
 }
 
-fn ask(world: &mut World, request: JobRequest) -> JobInfo {
+pub fn ask(world: &mut World, request: JobRequest) -> JobInfo {
     match world.call(0, Request::Job(request)) {
         Ok(Response::Job(job)) => job,
         other => panic!("{other:?}"),
     }
 }
 
-fn of_db(job: NewJob) -> JobRequest {
+pub fn of_db(job: NewJob) -> JobRequest {
     JobRequest::Begin { volume: "db".into(), job }
 }
 
-fn delete(world: &mut World) -> JobRequest {
-    of_db(NewJob::Delete { id: show(world).id, with_snapshots: true, purge: false })
+pub fn delete(world: &mut World) -> JobRequest {
+    of_db(NewJob::Delete { id: show(world).id, with_snapshots: true, purge: false, force: false })
 }
 
-fn rollback(world: &mut World) -> JobRequest {
+pub fn rollback(world: &mut World) -> JobRequest {
     let id = u64::from(show(world).id.number()) << 32;
-    of_db(NewJob::Rollback { snapshot: "then".into(), id, token: 7, purge: true })
+    of_db(NewJob::Rollback { snapshot: "then".into(), id, token: 7, purge: true, force: false })
 }
 
-fn state(world: &mut World, job: &JobInfo) -> JobState {
+pub fn state(world: &mut World, job: &JobInfo) -> JobState {
     world.run(2);
     ask(world, JobRequest::Show { id: job.id.clone() }).state
 }
@@ -50,7 +50,7 @@ fn kinds(world: &mut World) -> Vec<String> {
     }
 }
 
-fn gateway_makes(world: &mut World, step: Move) {
+pub fn gateway_makes(world: &mut World, step: Move) {
     tell(world, "a", LaneReport::default());
     let Some(grant) = grants(world, "a").pop() else { return };
     let blank = volume_report(&show(world), control::VolumeState::Serving);
@@ -59,7 +59,7 @@ fn gateway_makes(world: &mut World, step: Move) {
     tell(world, "a", LaneReport { volumes, ..LaneReport::default() });
 }
 
-fn crash_managers(world: &mut World) {
+pub fn crash_managers(world: &mut World) {
     world.managers.fill_with(|| ManagerNode::new(world.now));
     world.run(4);
 }
@@ -149,7 +149,7 @@ fn a_job_does_not_follow_its_volume_into_another_project() {
 fn a_job_that_is_late_or_would_be_refused_disturbs_no_gateway() {
     let mut world = attached();
     let (id, seen) = (show(&mut world).id, revision(&mut world));
-    let unwilling = of_db(NewJob::Delete { id, with_snapshots: false, purge: true });
+    let unwilling = of_db(NewJob::Delete { id, with_snapshots: false, purge: true, force: false });
     assert_eq!(refusal(&mut world, Request::Job(unwilling)), ErrorKind::Conflict);
     assert_ne!(show(&mut world).state, VolumeState::Detaching);
 

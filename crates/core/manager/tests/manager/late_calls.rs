@@ -1,5 +1,7 @@
 //! A try of a call that arrives after its repeat has succeeded undoes nothing that was done since.
 
+mod destruction;
+
 use std::num::NonZeroU64;
 
 use holdfast_block::GroupId;

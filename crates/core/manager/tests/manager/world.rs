@@ -37,6 +37,9 @@ pub struct ManagerNode {
     pub shares_the_fork: bool,
     /// Transactions take effect, but it is told that they failed.
     pub answers_lost: u32,
+    /// While there is a list, its transactions that write wait in that.
+    pub held_edits: Option<Vec<etcd::Request>>,
+    released_edits: Vec<etcd::Request>,
     /// The servers that it cannot hear.
     pub deaf_to: BTreeSet<usize>,
     /// Those servers do not hear it either.
@@ -82,6 +85,8 @@ impl ManagerNode {
             fork: None,
             shares_the_fork: false,
             answers_lost: 0,
+            held_edits: None,
+            released_edits: Vec::new(),
             deaf_to: BTreeSet::new(),
             is_walled_off: false,
             is_mute: false,
@@ -99,7 +104,13 @@ impl ManagerNode {
     }
 
     fn exchange(&mut self, now: Time, etcd: &mut Etcd) {
-        while let Some(request) = self.core.poll_etcd() {
+        while let Some(request) = self.released_edits.pop().or_else(|| self.core.poll_etcd()) {
+            if let Some(held) = &mut self.held_edits
+                && matches!(&request, etcd::Request::Transact { swaps, .. } if !swaps.is_empty())
+            {
+                held.push(request);
+                continue;
+            }
             let event = match request {
                 _ if self.cut_from_etcd => continue,
                 etcd::Request::Load { id } => {
@@ -292,9 +303,21 @@ impl World {
         request: Request,
         seen: Revision,
     ) -> Result<Response, api::Error> {
+        let call = self.ask_as_of(manager, request, seen);
+        self.answer(call)
+    }
+
+    pub fn ask_as_of(&mut self, manager: usize, request: Request, seen: Revision) -> u64 {
         self.calls += 1;
         self.managers[manager].core.handle_call_as_of(self.now, self.calls, request, Some(seen));
-        self.answer(self.calls)
+        self.calls
+    }
+
+    #[track_caller]
+    pub fn release_edits(&mut self, manager: usize) {
+        let node = &mut self.managers[manager];
+        node.released_edits = node.held_edits.take().unwrap();
+        assert!(!node.released_edits.is_empty(), "no edit was held");
     }
 
     /// With a credential that is confined to the project with this id.

@@ -1,10 +1,10 @@
 //! A blocking client of the HTTP API, which finds a manager that works.
 //!
 //! Invariant: it repeats only requests that are safe to repeat, which all of them are, and gives
-//! up in bounded time. Every try of a change names the revision from before the first, so one that
-//! is held up on its way does no harm later.
+//! up in bounded time.
 
 mod attachments;
+mod changes;
 mod connector;
 mod credentials;
 mod jobs;
@@ -19,13 +19,13 @@ mod workflows;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, mpsc};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use std::{io, thread};
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{
-    AcceptLoss, Activity, Affected, Error, ErrorKind, Listing, MapRevision, NewLimits, NewVolume,
-    ScrubRound, SlowCommitInfo, Status, TrustSurvivors, VolumeInfo, VolumeSettings,
+    AcceptLoss, Activity, Affected, Error, ErrorKind, Listing, NewLimits, NewVolume, ScrubRound,
+    SlowCommitInfo, Status, TrustSurvivors, VolumeInfo, VolumeSettings,
 };
 use holdfast_map::CacheMode;
 use holdfast_trust::{Keyring, Role, distrust_in};
@@ -38,6 +38,7 @@ use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 
 pub use self::attachments::{Guest, Opening};
+use self::changes::Effect;
 use self::connector::TlsConnector;
 pub use self::workflows::Deletion;
 use crate::api::bodies::{Detach, Rename, Resize};
@@ -269,7 +270,7 @@ impl Client {
     }
 
     pub fn start_scrub(&self) -> Result<u64, Error> {
-        self.call(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
+        self.add(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
     }
 
     pub fn trust_survivors(&self, groups: Vec<GroupId>) -> Result<(), Error> {
@@ -298,13 +299,8 @@ impl Client {
 
     fn ask_delete(&self, name: &str, id: VolumeId, how: Deletion) -> Result<(), Error> {
         let Deletion { with_snapshots, purge, .. } = how;
-        let call = Call::delete(volume_path(
-            name,
-            &format!("?id={id}&with_snapshots={with_snapshots}&purge={purge}"),
-        ));
-        // A late try must not undo an undelete.
-        let seen = if purge || self.seen.is_some() { self.seen } else { Some(self.revision()?) };
-        self.call(&Call { seen, ..call }).map(|IgnoredAny| ())
+        let query = format!("?id={id}&with_snapshots={with_snapshots}&purge={purge}");
+        self.change(&Call::delete(volume_path(name, &query))).map(|IgnoredAny| ())
     }
 
     pub fn slow_commits(&self, name: &str) -> Result<Vec<SlowCommitInfo>, Error> {
@@ -323,63 +319,6 @@ impl Client {
 
     fn remember(&self, manager: Option<SocketAddr>) -> Option<SocketAddr> {
         std::mem::replace(&mut self.chosen.lock().expect("no panic under this lock"), manager)
-    }
-
-    /// Fails if what the call depends on changes before it has taken effect.
-    fn change<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
-        let seen = self.seen.map_or_else(|| self.revision(), Ok)?;
-        // A manager refuses the change if the name passes to another volume after that revision.
-        if let Some((name, _)) = &self.subject {
-            self.show(name)?;
-        }
-        self.call(&Call { seen: Some(seen), ..call.clone() })
-    }
-
-    fn revision(&self) -> Result<u64, Error> {
-        self.call(&Call::get("revision")).map(|MapRevision { revision }| revision)
-    }
-
-    /// For a command that looks before it changes anything. Its change names what it has looked at.
-    pub fn as_of_now(&self) -> Result<Self, Error> {
-        Ok(Self { seen: Some(self.revision()?), ..self.clone() })
-    }
-
-    /// For a change that takes nothing from anyone. If it is overtaken, it is simply asked for anew.
-    fn add<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
-        let give_up_at = Instant::now() + PATIENCE;
-        loop {
-            match self.change(call) {
-                Err(error) if error.kind == ErrorKind::Outdated && Instant::now() < give_up_at => {}
-                outcome => return outcome,
-            }
-        }
-    }
-
-    fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
-        let give_up_at = Instant::now() + PATIENCE;
-        loop {
-            match self.call_once(call) {
-                Err(error)
-                    if error.kind == ErrorKind::Unavailable && Instant::now() < give_up_at =>
-                {
-                    thread::sleep(RETRY_AFTER);
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    fn status_once(&self) -> Result<Status, Error> {
-        self.call_once(&Call::get("status?fresh=true"))
-    }
-
-    fn call_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
-        let chosen = *self.chosen.lock().expect("no panic under this lock");
-        let manager = chosen.map_or_else(|| self.choose(), Ok)?;
-        let outcome = self.send(manager, call, CALL_TIMEOUT).and_then(|answer| answer);
-        let failed = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable);
-        self.remember((!failed).then_some(manager));
-        outcome
     }
 
     /// Fails only if none answers.
@@ -439,7 +378,17 @@ impl Client {
         call: &Call,
         timeout: Duration,
     ) -> Result<Result<T, Error>, Error> {
-        let own = self.keyring.clone()?.certificate();
+        self.exchange(manager, call, timeout).map_err(|(error, _)| error)
+    }
+
+    /// Likewise, and says whether a request that got no answer may have arrived.
+    fn exchange<T: DeserializeOwned>(
+        &self,
+        manager: SocketAddr,
+        call: &Call,
+        timeout: Duration,
+    ) -> Result<Result<T, Error>, (Error, Effect)> {
+        let own = self.keyring.clone().map_err(|it| (it, Effect::None))?.certificate();
         let exchange = || -> Result<_, Box<dyn std::error::Error>> {
             let seen = call.seen.into_iter();
             let request = seen
@@ -466,11 +415,13 @@ impl Client {
                 ureq::Error::Io(cause) => Some(cause),
                 _ => None,
             });
+            let is_unsent = cause.is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+            let effect = if is_unsent { Effect::None } else { Effect::Unknown };
             let complaint = match cause.map(|cause| (tls::is_refusal(cause), distrust_in(cause))) {
                 Some((true, _)) if own.has_expired() => format!("the credential {} has expired; have it rotated", own.identity),
                 Some((true, _)) => format!("{manager} refuses the credential {}, which must have been revoked; have a new one issued", own.identity),
-                Some((_, Some(distrust))) => return Err(ErrorKind::Unauthorized.because(format!("{manager} is not trusted, because {distrust}"))),
-                _ => return Err(ErrorKind::Unavailable.because(format!("{manager}: {why}"))),
+                Some((_, Some(distrust))) => return Err((ErrorKind::Unauthorized.because(format!("{manager} is not trusted, because {distrust}")), Effect::None)),
+                _ => return Err((ErrorKind::Unavailable.because(format!("{manager}: {why}")), effect)),
             };
             Ok(Err(ErrorKind::Unauthorized.because(complaint)))
         })

@@ -94,8 +94,8 @@ impl Client {
 
     /// Its exports end, and its space comes back afterwards.
     pub fn delete_snapshot(&self, snapshot: &SnapshotName) -> Result<(), Error> {
-        let id = self.show_snapshot(snapshot)?.id;
-        self.call(&Call::delete(path(snapshot, &format!("?id={id}")))).map(|IgnoredAny| ())
+        let (looking, id) = (self.looking()?, self.show_snapshot(snapshot)?.id);
+        looking.change(&Call::delete(path(snapshot, &format!("?id={id}")))).map(|IgnoredAny| ())
     }
 
     /// A volume that is attached but has no client is detached meanwhile. With `force`, any is, and
@@ -106,22 +106,24 @@ impl Client {
         Deletion { force, purge, .. }: Deletion,
         timeout: Duration,
     ) -> Result<VolumeInfo, Error> {
-        let (looking, id) = (self.as_of_now()?, self.show_snapshot(to)?.id);
+        let (looking, id) = (self.looking()?, self.show_snapshot(to)?.id);
         let before = self.show(&to.volume)?;
         let (token, same) = (entropy(), self.about(&before));
-        match before.gateway.clone() {
-            // The managers will refuse it, so its guest is left alone.
-            _ if before.protected => {}
-            Some(_) if force => drop(looking.detach(&to.volume, true, timeout)?),
-            Some(gateway) => {
-                let job = NewJob::Rollback { snapshot: to.name.clone(), id, token, purge };
-                looking.run_job(before, &job, timeout)?;
-                return Ok(same.await_guests(same.show(&to.volume)?, &gateway, timeout)?.volume);
+        let job = NewJob::Rollback { snapshot: to.name.clone(), id, token, purge, force };
+        // A protected one is refused at once, so that nobody stops its guest in vain.
+        match before.gateway.clone().filter(|_| !before.protected) {
+            Some(_) if force => {
+                looking.begin_job(&to.volume, &job).and_then(|_| same.show(&to.volume))
             }
-            None => {}
+            Some(gateway) => {
+                looking.run_job(before, &job, timeout)?;
+                Ok(same.await_guests(same.show(&to.volume)?, &gateway, timeout)?.volume)
+            }
+            None => {
+                let rollback = Rollback { id: Some(id), token: Some(token), purge };
+                looking.change(&Call::post(path(to, "/rollback"), &rollback))
+            }
         }
-        let rollback = Rollback { id: Some(id), token: Some(token), purge };
-        self.change(&Call::post(path(to, "/rollback"), &rollback))
     }
 
     pub fn clone_snapshot(&self, of: &SnapshotName, new: NewClone) -> Result<VolumeInfo, Error> {
@@ -203,7 +205,7 @@ impl Client {
         if now.is_some_and(|it| it.clients > 0) {
             return Ok(false);
         }
-        self.call(&Call::delete(path(snapshot, &format!("/export?id={}", export.id))))
+        self.change(&Call::delete(path(snapshot, &format!("/export?id={}", export.id))))
             .map(|IgnoredAny| true)
     }
 

@@ -12,8 +12,8 @@ use holdfast_manager::api::{
 };
 use holdfast_map::Refusal;
 
-use super::Client;
 use super::attachments::{SETTLE, holder_is_silent, is_migrating};
+use super::{Call, Client};
 
 const FIRST_POLL: Duration = Duration::from_millis(5);
 const SLOWEST_POLL: Duration = Duration::from_millis(200);
@@ -102,18 +102,19 @@ impl Client {
 
     /// A volume that is attached but not in use is detached first.
     pub fn delete(&self, name: &str, how: Deletion, timeout: Duration) -> Result<VolumeId, Error> {
-        let (looking, volume) = (self.as_of_now()?, self.show(name)?);
+        let (looking, volume) = (self.looking()?, self.show(name)?);
         let (id, Deletion { with_snapshots, purge, force }) = (volume.id, how);
-        if volume.gateway.is_some() {
+        let job = NewJob::Delete { id, with_snapshots, purge, force };
+        if volume.gateway.is_none() {
+            looking.ask_delete(name, id, how)?;
+        } else if force {
+            looking.begin_job(name, &job)?;
+        } else {
             // So that nobody is told to stop a guest for a delete that would be refused anyway.
             self.check_delete(name, with_snapshots)?;
-            if !force {
-                let job = NewJob::Delete { id, with_snapshots, purge };
-                return looking.run_job(volume, &job, timeout).map(|()| id);
-            }
-            looking.detach(name, true, timeout)?;
+            looking.run_job(volume, &job, timeout)?;
         }
-        self.ask_delete(name, id, how).map(|()| id)
+        Ok(id)
     }
 
     /// Likewise. It is left detached, since its URI has the name in it.
@@ -123,7 +124,7 @@ impl Client {
         to: &str,
         timeout: Duration,
     ) -> Result<VolumeInfo, Error> {
-        let (looking, volume) = (self.as_of_now()?, self.show(name)?);
+        let (looking, volume) = (self.looking()?, self.show(name)?);
         if volume.gateway.is_some() {
             looking.run_job(
                 volume.clone(),
@@ -132,7 +133,7 @@ impl Client {
             )?;
             return self.about(&volume).show(to);
         }
-        self.rename(&volume, to)
+        looking.rename(&volume, to)
     }
 
     /// The volume, once its gateways have said how many clients it has. Until then it shows none.
@@ -281,7 +282,7 @@ impl Client {
     ) -> Result<Status, Error> {
         let began = Instant::now();
         loop {
-            let status = self.status_once().inspect(&mut observe);
+            let status = self.call_once(&Call::get("status?fresh=true")).inspect(&mut observe);
             let passing = |error: &Error| error.kind == ErrorKind::Unavailable;
             if status.as_ref().map_or_else(|e| !passing(e), &done) || began.elapsed() >= timeout {
                 return status;

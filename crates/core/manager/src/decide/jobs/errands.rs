@@ -9,7 +9,7 @@ use super::{Aim, JobId};
 use crate::api::{Error, ErrorKind, NewJob, SnapshotName};
 use crate::decide::{Step, attachments, checks, clones, layers, lookup, names, snapshots, trash};
 use crate::fleet::View;
-use crate::mirror::{Edit, Mirror, VolumeRecord, Work};
+use crate::mirror::{Edit, Key, Mirror, VolumeRecord, Work};
 
 /// `first` remembers what the call found on its first look.
 pub fn begin(
@@ -36,13 +36,14 @@ pub fn begin(
             Work::Delete { with_snapshots, purge, layer }
         }
         NewJob::Rename { to, .. } => Work::Rename { to },
-        NewJob::Rollback { snapshot, id, token, purge } => {
-            let gateway = volume.and_then(VolumeRecord::holding_gateway);
+        NewJob::Rollback { snapshot, id, token, purge, force } => {
+            let gateway = volume.and_then(VolumeRecord::holding_gateway).filter(|_| !force);
             Work::Rollback { snapshot, id, token, purge, gateway }
         }
     };
-    let job = JobId::Volume(id, Aim::of(&work));
+    let begun = JobId::Volume(id, Aim::of(&work));
     let step = match (volume, work) {
+        (Some(volume), work) if job.is_forced() => by_force(view, volume, &work)?,
         (Some(volume), work) => after_a_detach(view, volume, work, first)?,
         (None, Work::Delete { with_snapshots, purge, .. }) => {
             trash::delete(view, (name, &mut Some(id)), with_snapshots, purge)?
@@ -50,7 +51,20 @@ pub fn begin(
         (None, Work::Rename { to }) => names::rename(map, (name, id), &to)?.map(drop),
         (None, _) => unreachable!("the others have looked the volume up"),
     };
-    Ok(step.map(|()| job))
+    Ok(step.map(|()| begun))
+}
+
+/// One edit both detaches the volume and makes the main step.
+pub fn by_force(view: View, volume: &VolumeRecord, work: &Work) -> Result<Step<()>, Error> {
+    let detached = layers::with_tasks(Some(volume), attachments::detached(volume));
+    let step = main_step(view, &detached, work)?;
+    let first = trash::end_exports(view.map, volume).filter(|_| Aim::of(work) == Aim::Delete);
+    Ok(match step {
+        Step::Edit(edit) if edit.keys().any(|it| it == Key::Purge(volume.spec.id)) => {
+            Step::Edit(edit)
+        }
+        step => first.map_or(step, Step::Edit),
+    })
 }
 
 fn after_a_detach(

@@ -12,13 +12,13 @@ use holdfast_block::VolumeId;
 
 pub use self::id::{Aim, JobId};
 use self::progress::describe;
-use super::{Step, attachments, checks, clones, erasure, notices, projects, trash};
+use super::{Step, checks, clones, erasure, notices, projects};
 use crate::api::{
     Error, ErrorKind, JobInfo, JobListing, JobRequest, JobState, PAGE_ITEMS, Response,
 };
 use crate::etcd::Revision;
 use crate::fleet::View;
-use crate::mirror::{Mirror, Scope};
+use crate::mirror::{Mirror, Scope, Work};
 
 /// `first` remembers what the call found on its first look.
 pub fn decide(
@@ -119,10 +119,14 @@ fn cancel(view: View, id: &JobId) -> Result<Step<()>, Error> {
     Ok(match aim {
         Aim::Snapshot(_) => return refuse("give the snapshot up with `holdfast snapshot delete`"),
         Aim::Flatten => clones::cancel_flattening(view, name)?.map(drop),
-        Aim::Import if volume.is_attached() => {
-            attachments::detach(map, name, true, &mut None)?.map(drop)
+        Aim::Import => {
+            let layer = volume.spec.layer;
+            errands::by_force(
+                view,
+                volume,
+                &Work::Delete { with_snapshots: false, purge: true, layer },
+            )?
         }
-        Aim::Import => Step::Edit(trash::put(view, volume, false, true)?),
         _ => Step::Edit(errands::cancel(map, volume)),
     })
 }

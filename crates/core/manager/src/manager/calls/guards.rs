@@ -7,11 +7,12 @@ use std::borrow::Cow;
 use holdfast_block::Time;
 use holdfast_wire::catalog::Subject;
 
-use super::Call;
+use super::{Call, FirstLook};
 use crate::api::{DEFAULT_PROJECT, Error, ErrorKind, JobRequest, Request, TrashRequest};
 use crate::decide::attachments::gateways;
+use crate::decide::bars::{self, Bar};
 use crate::decide::jobs::{Aim, JobId};
-use crate::decide::{attachments, confinement, late_calls, trash};
+use crate::decide::{Step, attachments, confinement, late_calls, trash};
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Locked, Mirror, VolumeRecord};
@@ -143,6 +144,27 @@ impl Call {
     /// Whether it may still make this edit.
     pub fn check_in_time(&self, view: View, edit: &Edit) -> Result<(), Error> {
         self.seen.map_or(Ok(()), |seen| late_calls::check(view, &self.request, edit, seen))
+    }
+
+    /// Has the call undo no later request, and no earlier one undo it.
+    pub fn keep_in_order<T>(&mut self, view: View, step: Step<T>) -> Result<Step<T>, Error> {
+        let map = view.map;
+        match step {
+            Step::Edit(edit) => {
+                self.first_look.get_or_insert(FirstLook::FoundWork);
+                self.check_in_time(view, &edit)?;
+                let Some(seen) = self.seen else { return Ok(Step::Edit(edit)) };
+                bars::pass(map, &self.request, edit, seen).map(Step::Edit)
+            }
+            done => {
+                Ok(match *self.first_look.get_or_insert(FirstLook::FoundItDone(map.revision)) {
+                    FirstLook::FoundWork => done,
+                    FirstLook::FoundItDone(then) => Bar::raised_by(map, &self.request)
+                        .and_then(|bar| bar.raise(map, then))
+                        .map_or(done, Step::Edit),
+                })
+            }
+        }
     }
 
     pub(super) fn reports_since(&self) -> Option<Time> {

@@ -1,6 +1,7 @@
 //! The three ways in which a structure may change: gain a field, lose one, or be replaced.
 //!
-//! Invariant: a value that an earlier release cannot express is refused there, and never cut to fit.
+//! Invariant: a value that an earlier release cannot express is refused there, and never cut to fit,
+//! unless its field asks for that with [`Since::if_spoken`].
 
 use std::fmt;
 use std::marker::PhantomData;
@@ -29,6 +30,14 @@ impl<const N: u8, T: Serialize + Default + PartialEq> Serialize for Since<N, T> 
         } else {
             Err(S::Error::custom(TOO_NEW))
         }
+    }
+}
+
+impl<const N: u8, T: Serialize> Since<N, T> {
+    /// For `#[serde(serialize_with = ...)]`, on a field of a message that is safe to go without. It is
+    /// left out for a peer of an earlier release, so it can be used before its own is active.
+    pub fn if_spoken<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if has_reached::<N>() { self.0.serialize(to) } else { to.serialize_unit() }
     }
 }
 

@@ -65,7 +65,8 @@ fn every_command_that_destroys_names_the_revision_that_it_saw() -> Result<()> {
     cluster.run("volume delete db --purge")?;
     let deletes = eventually("the audit log", || {
         let log = cluster.run("audit --changes")?;
-        let lines = Vec::from_iter(log.lines().filter(|it| it.contains("DELETE")).map(str::to_owned));
+        let lines =
+            Vec::from_iter(log.lines().filter(|it| it.contains("DELETE")).map(str::to_owned));
         Ok((lines.iter().any(|it| it.contains("purge=true"))).then_some(lines))
     })?;
     assert!(deletes.iter().all(|it| it.contains("as of revision")), "{deletes:#?}");

@@ -253,6 +253,7 @@ impl StandIn {
             full: false,
             headroom: Default::default(),
             hiding_trims: Default::default(),
+            shortage: Default::default(),
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())
                 .map(|route| copy(drive, route))

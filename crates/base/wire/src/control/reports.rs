@@ -1,8 +1,9 @@
 //! What a server's shards tell managers about their drives and copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, Version, VolumeId};
+use holdfast_format::Since;
 use holdfast_map::KnownVersions;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub struct DriveReport {
     /// In the groups that it leads: the volumes that have lately been trimmed, each with a number that
     /// changes at every such trim. Merging their layers may free what the trims hide. Up to a bound.
     pub hiding_trims: BTreeMap<VolumeId, u64>,
+    #[serde(serialize_with = "Since::if_spoken")]
+    pub shortage: Since<3, Shortage>,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
@@ -53,6 +56,16 @@ pub struct DriveReport {
     /// Groups whose routes it ignores, because they contradict the history of its copy's last write.
     pub estranged: Vec<GroupId>,
     pub counters: DriveCounters,
+}
+
+/// What managers must hear before they purge the trash for room.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// New writes find no room, and none is coming back by itself.
+    pub is_out_of_room: bool,
+    /// In the groups that it leads: the volumes of which a guest's write with data is waiting for room,
+    /// or has just been refused. Up to a bound.
+    pub held_up: BTreeSet<(GroupId, VolumeId)>,
 }
 
 /// How much of the room that a drive keeps for guests' writes is left.

@@ -6,6 +6,8 @@
 use std::ops::Bound;
 
 use holdfast_block::{Layers, VolumeId};
+use holdfast_format::Release;
+use holdfast_wire::catalog::Subject;
 
 use super::lookup::Found;
 use super::{Step, checks, layers, lookup, names, projects, snapshots, tenancy, usage, volumes};
@@ -89,7 +91,7 @@ pub fn put(
     }
     let mut next = volume.clone();
     let name = std::mem::replace(&mut next.spec.name, format!("_trash.{}", volume.spec.id));
-    next.trashed = Some(Trashed { name, deleted_at: view.fleet.unix_time, keep_seconds });
+    next.trashed = Some(Trashed::new(name, view.fleet.unix_time, keep_seconds));
     end_doubts_if_purged(&mut next);
     next.attachments.deposed.clear();
     next.strike_lapsed_errand();
@@ -166,7 +168,26 @@ pub fn has_clones(map: &Mirror, volume: &VolumeRecord) -> bool {
 pub fn put_snapshot(snapshot: &mut Snapshot, deleted_at: u64, keep_seconds: u64) {
     let hidden = format!("_trash.{}", snapshot.top().0);
     let name = std::mem::replace(&mut snapshot.name, hidden);
-    *snapshot.trashed = Some(Box::new(Trashed { name, deleted_at, keep_seconds }));
+    *snapshot.trashed = Some(Box::new(Trashed::new(name, deleted_at, keep_seconds)));
+}
+
+/// Otherwise an undelete may be waiting to be saved, or lie on drives that a rebuild of the map did not read.
+pub fn is_settled(map: &Mirror, volume: &VolumeRecord) -> bool {
+    map.lock_on(Subject::Volume(volume.spec.id)).is_none() && volume.doubts.is_empty()
+}
+
+/// A manager has watched it lie in the trash, just as it is now, for so many seconds.
+pub fn note_time_kept(map: &Mirror, id: TrashId, seconds: u64) -> Option<Edit> {
+    let (volume, _) = map.trashed(id).filter(|_| map.active_release() >= Release::THREE)?;
+    let add = |it: &mut Trashed| *it.kept_seconds = it.kept_seconds.saturating_add(seconds);
+    let mut next = volume.clone();
+    match id.snapshot {
+        Some(top) => {
+            add(next.history.snapshots.iter_mut().find(|it| it.top() == top)?.trashed.as_mut()?)
+        }
+        None => add(next.trashed.as_mut()?),
+    }
+    Some(layers::save(map, next))
 }
 
 fn purge_on_request(map: &Mirror, id: TrashId) -> Result<Step<()>, Error> {

@@ -107,7 +107,17 @@ impl<'a> Contents<'a> {
                 .map(|(_, it)| it.covered)
                 .sum()
         });
-        self.used_by(snapshot).min(replaced.map_or(u64::MAX, bytes))
+        let unplaced = self.unplaced_bytes();
+        let is_oldest =
+            readers_of(self.volume, LayerId(0)).next().is_some_and(|it| it.top() == top);
+        let own = self.used_by(snapshot) + if is_oldest { 0 } else { unplaced };
+        own.min(replaced.map_or(u64::MAX, |it| bytes(it) + unplaced))
+    }
+
+    /// What release 1 wrote is counted in layer 0, and may lie in any. Only its volumes have no date.
+    fn unplaced_bytes(&self) -> u64 {
+        let first = self.layers.get(&LayerId(0));
+        first.filter(|_| self.volume.tenancy.created_at.is_none()).map_or(0, |it| bytes(it.data))
     }
 
     /// What the layers hold that only the volume itself reads, and how much of that its writing layer may hide.

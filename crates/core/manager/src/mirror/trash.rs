@@ -7,6 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use holdfast_block::{LayerId, VolumeId};
+use holdfast_format::Since;
 use serde::{Deserialize, Serialize};
 
 use super::{History, Mirror, Snapshot, VolumeRecord};
@@ -19,6 +20,8 @@ pub struct Trashed {
     pub deleted_at: u64,
     /// 0 once it has been purged. It is then kept only for its clones.
     pub keep_seconds: u64,
+    /// How much of that managers have watched pass, and have saved.
+    pub kept_seconds: Since<3, u64>,
 }
 
 /// Written `v12-0badcafe` for a volume, and `v12-0badcafe@7` for its snapshot with that top layer.
@@ -29,6 +32,10 @@ pub struct TrashId {
 }
 
 impl Trashed {
+    pub fn new(name: String, deleted_at: u64, keep_seconds: u64) -> Self {
+        Self { name, deleted_at, keep_seconds, kept_seconds: 0.into() }
+    }
+
     pub fn is_purged(&self) -> bool {
         self.keep_seconds == 0
     }

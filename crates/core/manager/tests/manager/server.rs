@@ -68,6 +68,7 @@ pub struct Bay {
     /// Its superblock has been read, although it is not open.
     pub is_identified: bool,
     pub headroom: Headroom,
+    pub shortage: holdfast_wire::control::Shortage,
     pub blocks: u64,
 }
 
@@ -149,6 +150,7 @@ impl Bay {
             is_open: true,
             is_identified: false,
             headroom: Headroom::Enough,
+            shortage: Default::default(),
             blocks: DRIVE_BLOCKS,
         }
     }
@@ -409,6 +411,7 @@ impl Server {
                 / 100,
             full: bay.full,
             headroom: bay.headroom,
+            shortage: bay.shortage.clone().into(),
             hiding_trims: script.hiding_trims.clone(),
             copies: routes_of(bay)
                 .map(|route| CopyReport {

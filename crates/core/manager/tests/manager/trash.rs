@@ -1,8 +1,12 @@
 //! Deleting, undeleting and purging.
 
+use holdfast_block::LayerId;
 use holdfast_manager::api::*;
 use holdfast_map::Endpoint;
-use holdfast_wire::control::{self, Headroom, LaneReport, LayerMerge, ToManager, VolumeReport};
+use holdfast_wire::control::{
+    self, Headroom, LaneReport, LayerMerge, Shortage, ToManager, VolumeReport,
+};
+use holdfast_wire::usage::{GroupUsage, LayerUsage};
 
 use crate::intents::assert_waits;
 use crate::late_calls::revision;
@@ -89,6 +93,20 @@ fn it_is_purged_in_its_time_whatever_a_clock_says() {
 }
 
 #[test]
+fn restarted_managers_go_by_the_time_that_was_watched_and_never_by_the_date() {
+    let mut world = world_with("db");
+    run(&mut world, [keep_for("default", 7400), trash("db")]);
+    for _ in 0..2 {
+        world.managers.fill_with(|| ManagerNode::new(world.now));
+        world.managers[2].core.handle_clock(u64::MAX);
+        world.run(3650);
+        assert_eq!(names_in_trash(&mut world), ["db"]);
+    }
+    world.run(200);
+    assert_eq!(entries(&mut world), []);
+}
+
+#[test]
 fn an_undelete_that_is_stuck_outlasts_its_time() {
     let mut world = world_with("db");
     run(&mut world, [keep_for("default", 8), trash("db")]);
@@ -116,12 +134,16 @@ fn only_its_own_projects_writes_have_it_purged_early_and_the_oldest_goes_first()
     );
     run(&mut world, ["theirs", "older", "newer"].map(trash));
     let db = world.volume(0, attach("a", false));
-    world.servers[0].bays[0].headroom = Headroom::Low;
-    let mut after = |seconds, is_writing| {
-        let volume =
-            VolumeReport { is_writing, ..volume_report(&db, control::VolumeState::Serving) };
-        let report =
-            ToManager::LaneReport(LaneReport { volumes: vec![volume], ..LaneReport::default() });
+    let volume =
+        VolumeReport { is_writing: true, ..volume_report(&db, control::VolumeState::Serving) };
+    let report =
+        ToManager::LaneReport(LaneReport { volumes: vec![volume], ..LaneReport::default() });
+    let mut after = |seconds, is_out_of_room, is_held_up| {
+        let writes = db.groups.iter().filter(|_| is_held_up).map(|&group| (group, db.id));
+        let shortage = Shortage { is_out_of_room, held_up: writes.collect() };
+        for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
+            (bay.headroom, bay.shortage) = (Headroom::Critical, shortage.clone());
+        }
         for _ in 0..seconds {
             (0..3)
                 .for_each(|manager| world.tell(manager, Endpoint::Lane(lane("a")), report.clone()));
@@ -129,9 +151,40 @@ fn only_its_own_projects_writes_have_it_purged_early_and_the_oldest_goes_first()
         }
         names_in_trash(&mut world)
     };
-    assert_eq!(after(5, false), ["theirs", "newer", "older"]);
-    assert_eq!(after(2, true), ["theirs", "newer"]);
-    assert_eq!(after(10, true), ["theirs"]);
+    assert_eq!(after(5, false, true), ["theirs", "newer", "older"]);
+    assert_eq!(after(1, false, false), ["theirs", "newer", "older"]);
+    assert_eq!(after(5, true, false), ["theirs", "newer", "older"]);
+    assert_eq!(after(2, true, true), ["theirs", "newer"]);
+    assert_eq!(after(10, true, true), ["theirs"]);
+}
+
+/// The stores count all but one block of the oldest entry in layer 0, as they do what release 1 wrote.
+#[test]
+fn an_entry_that_may_free_enough_is_purged_alone() {
+    let mut world = world_with("db");
+    let snapshot = "db@s".parse().unwrap();
+    run(&mut world, [take("db@s")]);
+    let db = world.volume(0, Request::Rollback { snapshot, id: None, token: None, purge: false });
+    world.run(4);
+    let newer = world.volume(0, create("newer", SIZE, 2));
+    run(&mut world, [trash("newer")]);
+    let parts = [(db.id, 0, 1 << 14), (db.id, 1, 1), (newer.id, 0, 1)];
+    let layers = Vec::from(parts.map(|(volume, layer, blocks)| LayerUsage {
+        volume,
+        layer: LayerId(layer),
+        data_blocks: blocks,
+        covered_blocks: blocks,
+    }));
+    let usage =
+        world.groups().into_iter().map(|it| GroupUsage { group: it.id, layers: layers.clone() });
+    let (from, usage) = (Endpoint::Shard(world.servers[0].id), ToManager::Usage(usage.collect()));
+    (0..3).for_each(|manager| world.tell(manager, from, usage.clone()));
+    for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
+        let held_up = db.groups.iter().map(|&group| (group, db.id)).collect();
+        bay.shortage = Shortage { is_out_of_room: true, held_up };
+    }
+    world.run(2);
+    assert_eq!(names_in_trash(&mut world), ["newer"]);
 }
 
 #[test]

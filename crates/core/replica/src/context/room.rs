@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use holdfast_block::{GroupId, OBJECT_BLOCKS, Time, VolumeId};
 use holdfast_store::Space;
-use holdfast_wire::control::Headroom;
+use holdfast_wire::control::{Headroom, Shortage};
 use holdfast_wire::peer::{FenceRoom, Reserve, Room};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
@@ -34,6 +34,9 @@ const MOST_FOR_TAILS: u64 = 1 << 18;
 
 /// Longer than the time between two reports.
 const FULL_REPORTED_FOR: Duration = Duration::from_secs(3);
+/// A write that waits is noted again at every tick. One that was refused must last until the next report.
+const WAIT_REPORTED_FOR: Duration = Duration::from_millis(250);
+const REFUSAL_REPORTED_FOR: Duration = Duration::from_millis(1500);
 const MOST_REPORTED: usize = 1024;
 const TRIM_REPORTED_FOR: Duration = Duration::from_secs(10);
 
@@ -105,6 +108,8 @@ pub struct Reservations {
     pub reserve_used: BTreeMap<GroupId, BTreeMap<(VolumeId, Tier), u64>>,
     /// Likewise when each volume last had a trim that may hide data in a layer beneath.
     hiding_trims: BTreeMap<VolumeId, Time>,
+    /// Likewise until when each is reported to have a write that lacks room.
+    held_up: BTreeMap<(GroupId, VolumeId), Time>,
 }
 
 impl Reservations {
@@ -150,6 +155,7 @@ impl Reservations {
         self.awaits_a_purge = now < self.trash_until
             && self.short_since.is_none_or(|since| now - since < WAIT_FOR_A_PURGE);
         self.hiding_trims.retain(|_, at| now - *at < TRIM_REPORTED_FOR);
+        self.held_up.retain(|_, until| now < *until);
     }
 
     /// What has just been purged takes a while to be freed.
@@ -160,7 +166,26 @@ impl Reservations {
 
     /// Whether writes are refused, or the next large one may be.
     pub fn is_full(&self, space: Space) -> bool {
-        !space.reclaiming && !self.expects_credits_back(space) && !self.awaits_a_purge
+        self.is_out_of_room(space) && !self.awaits_a_purge
+    }
+
+    fn is_out_of_room(&self, space: Space) -> bool {
+        !space.reclaiming && !self.expects_credits_back(space)
+    }
+
+    /// `room` is what a guest's write with data has found, which is less than plenty.
+    pub fn note_held_up(&mut self, now: Time, write: (GroupId, VolumeId), room: Room) {
+        if self.held_up.len() < MOST_REPORTED || self.held_up.contains_key(&write) {
+            let lasts = if room == Room::Full { REFUSAL_REPORTED_FOR } else { WAIT_REPORTED_FOR };
+            let until = self.held_up.entry(write).or_default();
+            *until = (now + lasts).max(*until);
+        }
+    }
+
+    /// For the drive's report.
+    pub fn shortage(&self, space: Space) -> Shortage {
+        let held_up = self.held_up.keys().copied().collect();
+        Shortage { is_out_of_room: self.is_out_of_room(space), held_up }
     }
 
     /// Sparse data and markers use up a drive's room before its blocks, so both count.

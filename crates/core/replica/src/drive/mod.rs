@@ -387,6 +387,7 @@ impl Drive {
             full: false,
             headroom: Default::default(),
             hiding_trims: Default::default(),
+            shortage: Default::default(),
             copies: Vec::new(),
             scrubbed_round: 0,
             map_versions: Default::default(),

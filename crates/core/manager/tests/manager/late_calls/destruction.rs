@@ -55,7 +55,10 @@ fn any_use_of_a_volume_makes_its_destruction_late() {
         vec![export("db@tuesday")],
         vec![protect(true), protect(false)],
         vec![Request::Resize { name: "db".into(), size_bytes: 1 << 40 }],
-        vec![Request::Set { name: "db".into(), settings: VolumeSettings { labels, ..Default::default() } }],
+        vec![Request::Set {
+            name: "db".into(),
+            settings: VolumeSettings { labels, ..Default::default() },
+        }],
     ];
     for since in &uses {
         destroyers().into_iter().for_each(|late| assert_stopped_by(&mut detached(), late, since));
@@ -124,7 +127,8 @@ fn a_forced_job_deposes_the_guest_only_if_it_is_done() {
         let (snapshot, id) = ("then".into(), u64::from(id.number()) << 32);
         of_db(NewJob::Rollback { snapshot, id, token: 7, purge, force: true })
     };
-    let delete = |with_snapshots| of_db(NewJob::Delete { id, with_snapshots, purge: false, force: true });
+    let delete =
+        |with_snapshots| of_db(NewJob::Delete { id, with_snapshots, purge: false, force: true });
     let quota = NewQuota { snapshots: Some(Some(1)), ..Default::default() };
     let settings = ProjectSettings { quota, ..Default::default() };
     run(&mut world, [Request::Project(ProjectRequest::Set { name: "default".into(), settings })]);

@@ -198,6 +198,15 @@ impl Need {
         }
     }
 
+    /// For a write that has found less than plenty of room. Only a guest's data is worth its project's trash.
+    #[cold]
+    pub fn note_shortage(self, cx: &mut Context, write: &Write, room: Room) {
+        if matches!(self, Self::Data { .. }) && write.parent_relation != ParentRelation::CopyUp {
+            let (now, group) = (cx.now(), cx.group());
+            cx.local.reservations.note_held_up(now, (group, write.extent.object.volume), room);
+        }
+    }
+
     pub fn charge_to_reserve(self, cx: &mut Context, sequencer: &Sequencer, write: &Write) {
         // A trim that frees its own layer's data may hide more beneath.
         if matches!(self, Self::Marker | Self::Freeing) {

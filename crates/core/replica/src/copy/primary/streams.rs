@@ -277,6 +277,9 @@ impl Streams {
             };
             let write = &stream.queue[0];
             let (blocks, room) = (need.blocks(), need.room(cx, sequencer, write));
+            if room != Room::Plenty {
+                need.note_shortage(cx, write, room);
+            }
             let room = if stream.has_void_copy(cx, fences) { Room::Full } else { room };
             // The guest may read whatever a refusal leaves in place, so that must be durable.
             let may_refuse = sequencer.durable >= stream.opened_after;

@@ -1,7 +1,6 @@
 """Which revision each try of a change names."""
 
 import pytest
-
 from holdfast_openstack import api
 
 

@@ -1,7 +1,10 @@
 //! Backups that leave the cluster, to a folder and to an S3 server.
 
+mod mishaps;
+
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use anyhow::Result;
@@ -377,7 +380,8 @@ fn a_scheduled_backup_that_rests_on_damage_is_followed_by_a_full_one() -> Result
     let sound = place.run(&cluster, "create db")?;
     save(&mut disk, &noise(1, 4 * MIB))?;
     place.run(&cluster, "create db")?;
-    fs::remove_file(place.large_files()?.remove(0))?;
+    let part = fs::File::options().write(true).open(place.large_files()?.remove(0))?;
+    part.write_all_at(b"rotten", MIB as u64)?;
     cluster.run("backup schedule db --every 30000d --keep 1")?;
     refused(&mut place.command(&cluster, "run"), "cannot be restored")?;
     assert!(place.run(&cluster, "run")?[0].is_null());

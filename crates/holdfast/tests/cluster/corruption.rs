@@ -530,3 +530,21 @@ fn a_witness_repairs_its_blocks_and_reports_none_as_lost() -> Result<()> {
     assert_eq!(lost, 0, "blocks that two copies have are reported as lost");
     scene.cluster.finish()
 }
+
+#[test]
+fn backups_go_on_once_a_lost_block_is_rewritten() -> Result<()> {
+    let (scene, lost) = (Scene::new()?, 6 * MIB);
+    (0..3).try_for_each(|drive| scene.corrupt(drive, &[lost]))?;
+    let Scene { cluster, mut disk, data } = scene;
+    let place = format!("--to {}/backups", cluster.dir().display());
+    let create = format!("backup create precious {place}");
+    for _ in 0..3 {
+        refused(&mut cluster.command(&create), "EIO")?;
+        assert!(json(&cluster, "snapshot list")?[1].is_null());
+    }
+    save(&mut disk, &data[..lost + BLOCK])?;
+    cluster.run(&create)?;
+    cluster.run(&format!("backup restore precious back {place}"))?;
+    expect_at(&mut open(&cluster, "back")?, 0, &data)?;
+    cluster.finish()
+}

@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
+use holdfast_format::Since;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Digest;
@@ -40,6 +41,8 @@ pub struct Origin {
     pub size_bytes: u64,
     /// The volume's settings, in the API's JSON.
     pub settings: String,
+    /// If a schedule asked for it, when that period ends.
+    pub period_end: Since<3, Option<u64>>,
 }
 
 impl Origin {
@@ -68,9 +71,15 @@ pub struct Backup {
     /// What that takes in the store.
     pub stored_bytes: u64,
     pub(crate) manifest: (Writer, Digest),
+    pub(crate) is_gapless: Since<3, bool>,
 }
 
 impl Backup {
+    /// Release 2 could leave out a range when it resumed after a failed read, and its files do not show that.
+    pub fn is_suspect(&self) -> bool {
+        !*self.is_gapless
+    }
+
     /// Such as `20270108T153000Z-4`. No other backup of the volume ever has it.
     pub fn name(&self) -> String {
         format!("{}-{}", self.origin.time().replace(['-', ':'], ""), self.number)
@@ -84,6 +93,8 @@ pub(crate) struct Unfinished {
     pub origin: Origin,
     /// The newest backup, if this is an increment.
     pub base: Option<Writer>,
+    /// It also keeps release 2, which cannot read it, from adding parts.
+    pub is_gapless: Since<3, bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use holdfast_nbd::client::{Answer, Client, Error, Failure};
-use holdfast_nbd::{Command, Extent, PREFERRED_BLOCK};
+use holdfast_nbd::{Command, Errno, Extent, PREFERRED_BLOCK};
 
 use crate::Piece;
 
@@ -23,6 +23,16 @@ const STATUS_BYTES: u64 = 1 << 30;
 const LONG_RUN: u64 = 1 << 20;
 
 type Outcome = Result<Answer, Failure>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the disk failed at byte {}", .0.start)]
+struct FailedAt(Range<u64>);
+
+/// The range that the disk has answered with `EIO`, if that is the error.
+pub fn lost_range(error: &anyhow::Error) -> Option<Range<u64>> {
+    let is_lost = error.downcast_ref::<Failure>()?.errno == Errno::Io;
+    error.downcast_ref().filter(|_| is_lost).map(|FailedAt(range)| range.clone())
+}
 
 /// A connection, and the ranges that it has been asked for.
 pub struct Pipeline {
@@ -107,11 +117,11 @@ impl Pipeline {
             let done = done.context("lost the gateway")?;
             self.waiting[(done.cookie - self.first_cookie) as usize].1 = Some(done.result);
         }
-        let Some((Range { start, .. }, Some(answer))) = self.waiting.pop_front() else {
+        let Some((range, Some(answer))) = self.waiting.pop_front() else {
             return Ok(None);
         };
         self.first_cookie += 1;
-        Ok(Some((start, answer.with_context(|| format!("the disk failed at byte {start}"))?)))
+        Ok(Some((range.start, answer.context(FailedAt(range))?)))
     }
 }
 

@@ -8,6 +8,7 @@ use std::ops::Range;
 use anyhow::Result;
 use bytes::Bytes;
 use hex::FromHex;
+use holdfast_format::Since;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +62,7 @@ impl Batch {
             span: self.span,
             extents: self.extents,
             data_digest: envelope::digest_of(&body),
+            writer: None.into(),
         };
         assert!(index.ranges().is_some(), "it could not be read back");
         (index, body, self.data.len())
@@ -95,7 +97,7 @@ pub(crate) fn batches(
 /// All of this is in its file's name too, which is how a backup that was cut off finds it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Part {
-    writer: Writer,
+    pub writer: Writer,
     index_bytes: u32,
     pub data_bytes: u32,
     pub stored_bytes: u32,
@@ -116,6 +118,8 @@ pub(crate) struct Index {
     pub span: Range<u64>,
     pub extents: Vec<Extent>,
     pub data_digest: Digest,
+    /// Without it, whoever can write to the store could pass another backup's part off as this one's.
+    pub writer: Since<3, Option<Writer>>,
 }
 
 /// A range that no newer part has, and where its bytes begin in this part's data, unless they are zeros.
@@ -176,7 +180,7 @@ impl Part {
     pub fn save(series: Series, writer: Writer, batch: Batch) -> Result<Self> {
         let key = series.repository.key();
         let (index, body, data_bytes) = batch.seal(key);
-        let index = envelope::encode(key, &index);
+        let index = envelope::encode(key, &Index { writer: Some(writer).into(), ..index });
         let part = Self::of(writer, &index, &body, data_bytes)?;
         let contents = [index, body].into_iter().map(Bytes::from).collect();
         series.repository.put(&part.path(series), contents)?;
@@ -210,11 +214,17 @@ impl Part {
         })
     }
 
-    pub fn data(&self, series: Series, index: &Index) -> Result<Bytes> {
+    fn data(&self, series: Series, index: &Index) -> Result<Bytes> {
         series.repository.read(&self.path(series), None, |mut bytes| {
             drop(bytes.split_to(bytes.len().min(self.index_bytes as usize)));
             index.unseal(series.repository.key(), bytes, self.data_bytes.into())
         })
+    }
+
+    /// Checks every byte, and gives the index.
+    pub fn read_all(&self, series: Series, size_bytes: u64) -> Result<Index> {
+        let index = self.index(series, size_bytes)?;
+        self.data(series, &index).and(Ok(index))
     }
 
     /// Fetches the data only if some of it is live.

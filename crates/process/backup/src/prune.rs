@@ -5,60 +5,30 @@
 //! A sound backup goes only if all of its volume's that stay are sound.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::time::Duration;
+use std::collections::{HashMap, HashSet};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 
 use crate::catalog::{Catalog, Writer};
-use crate::part::{self, PART_BYTES, Part};
-use crate::{Backup, Series, parallel};
+use crate::part::{self, Live, PART_BYTES, Part};
+use crate::repository::NoRoom;
+use crate::{Backup, Series, is_damage, parallel};
 
-const DAY: u64 = 24 * 60 * 60;
-
-/// A backup stays if any rule keeps it, and the newest always does. Volumes that have shared a name,
-/// in one cluster or in several, are each counted by themselves.
-#[derive(Clone, Copy, Default)]
-pub struct Retention {
-    pub last: usize,
-    /// Counted back from the newest, so that backups which have stopped do not all expire.
-    pub within: Option<Duration>,
-    /// The last of each of this many days, or weeks, that have a backup. Days are UTC's, and a week
-    /// begins on Monday.
-    pub daily: usize,
-    pub weekly: usize,
+#[derive(Clone, Copy, PartialEq)]
+enum Room {
+    Ample,
+    /// The store is full, so nothing is packed anew, and whatever can go first does.
+    Scarce,
 }
 
-impl Retention {
-    /// Those that no rule keeps. Both lists are oldest first.
-    pub fn expired(&self, backups: &[Backup]) -> Vec<Backup> {
-        let mut by_volume = BTreeMap::<_, Vec<_>>::new();
-        for backup in backups {
-            by_volume.entry(backup.origin.volume()).or_default().push(backup);
+impl Room {
+    /// Otherwise what is live in the part is packed anew.
+    fn keeps_whole(self, live: &[Live]) -> bool {
+        match self {
+            Self::Ample => part::live_bytes(live) > PART_BYTES as u64 / 2,
+            Self::Scarce => !live.is_empty(),
         }
-        let mut expired = Vec::from_iter(by_volume.values().flat_map(|it| self.expired_of_one(it)));
-        expired.sort_by_key(|it| it.number);
-        expired
-    }
-
-    fn expired_of_one(&self, backups: &[&Backup]) -> Vec<Backup> {
-        let newest = backups.last().map_or(0, |it| it.origin.unix_time);
-        let (mut days, mut weeks, mut expired) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for (rank, &backup) in backups.iter().rev().enumerate() {
-            let time = backup.origin.unix_time;
-            let rules = [
-                rank < self.last.max(1),
-                self.within.is_some_and(|it| newest.saturating_sub(time) <= it.as_secs()),
-                days.len() < self.daily && days.insert(time / DAY),
-                // 1970 began on a Thursday.
-                weeks.len() < self.weekly && weeks.insert((time / DAY + 3) / 7),
-            ];
-            if !rules.contains(&true) {
-                expired.insert(0, backup.clone());
-            }
-        }
-        expired
     }
 }
 
@@ -70,15 +40,32 @@ impl Retention {
      `holdfast backup prune {volume} --forget {}`",
     Vec::from_iter(backups.iter().map(Backup::name)).join(",")
 )]
-pub struct KeptAreDamaged {
+struct KeptAreDamaged {
     volume: String,
-    pub backups: Vec<Backup>,
+    backups: Vec<Backup>,
     fault: String,
 }
 
 impl Series<'_> {
     /// Removes those backups, and whatever failed commands have left. Gives the bytes that it deleted.
     pub fn prune(self, doomed: &[Backup]) -> Result<u64> {
+        match self.prune_with(Room::Ample, doomed) {
+            Err(error) if error.is::<NoRoom>() => self.prune_with(Room::Scarce, doomed),
+            outcome => outcome,
+        }
+    }
+
+    fn make_room(self, room: Room) -> Result<u64> {
+        if room == Room::Ample {
+            return Ok(0);
+        }
+        self.delete_all_old_revisions()?;
+        // A damaged backup stops a sweep, and may be the very one that is to go.
+        self.sweep().or_else(|error| if is_damage(&error) { Ok(0) } else { Err(error) })
+    }
+
+    fn prune_with(self, room: Room, doomed: &[Backup]) -> Result<u64> {
+        let mut deleted = self.make_room(room)?;
         let is_doomed = |backup: &Backup| doomed.iter().any(|it| it.id == backup.id);
         let overtaken = || format!("another command has begun to prune {}", self.volume);
         let (writer, rival) = (Writer::new(), self.catalog()?);
@@ -88,10 +75,11 @@ impl Series<'_> {
             Ok(())
         })?;
 
+        deleted += self.make_room(room)?;
         let before = &claimed.backups;
         let after = self
             .check_kept(&claimed, is_doomed)
-            .and_then(|()| self.merge_into_kept(writer, before, is_doomed));
+            .and_then(|()| self.merge_into_kept(writer, room, before, is_doomed));
         // A rival's sweep would look like damage.
         ensure!(after.is_ok() || self.catalog()?.pruner == Some(writer), overtaken());
         let after = after?;
@@ -118,7 +106,7 @@ impl Series<'_> {
             catalog.pruner = None;
             Ok(())
         })?;
-        self.sweep()
+        Ok(deleted + self.sweep()?)
     }
 
     /// Gives up the unfinished backup. If it is still running, it fails.
@@ -163,6 +151,7 @@ impl Series<'_> {
     fn merge_into_kept(
         self,
         writer: Writer,
+        room: Room,
         backups: &[Backup],
         is_doomed: impl Fn(&Backup) -> bool,
     ) -> Result<Vec<Backup>> {
@@ -171,7 +160,7 @@ impl Series<'_> {
             match &run[run.iter().rposition(|it| it.is_full).unwrap_or(0)..] {
                 [.., last] if is_doomed(last) => {}
                 [alone] => kept.push(alone.clone()),
-                several => kept.push(self.merge(writer, several)?),
+                several => kept.push(self.merge(writer, room, several)?),
             }
         }
         Ok(kept)
@@ -179,13 +168,13 @@ impl Series<'_> {
 
     /// The last of these, made to need none of the others. A part that is small or mostly overwritten
     /// is packed anew, so that a backup never takes much more than twice the room of its data.
-    fn merge(self, writer: Writer, backups: &[Backup]) -> Result<Backup> {
+    fn merge(self, writer: Writer, room: Room, backups: &[Backup]) -> Result<Backup> {
         let (last, parts) = (&backups[backups.len() - 1], self.parts_of_all(backups)?);
         let mut kept = Vec::new();
         let mut packed: Vec<_> = thread::scope(|scope| {
             let sparse =
                 self.live_ranges(scope, &parts, last.origin.size_bytes).filter(|it| match it {
-                    Ok((part, _, live)) if part::live_bytes(live) > PART_BYTES as u64 / 2 => {
+                    Ok((part, _, live)) if room.keeps_whole(live) => {
                         kept.push(*part);
                         false
                     }
@@ -201,17 +190,24 @@ impl Series<'_> {
             })
             .collect::<Result<_>>()
         })?;
+        // Their originals are about to go, so what has been written is read back.
+        let size_bytes = last.origin.size_bytes;
+        thread::scope(|scope| {
+            parallel::map(scope, &packed, |it| it.read_all(self, size_bytes).map(drop))
+                .collect::<Result<()>>()
+        })?;
         // The new parts hold only live ranges, and must hide the dead ones of those that are kept.
         packed.append(&mut kept);
         let (data_bytes, stored_bytes) = part::totals(&packed);
         let manifest = self.save_manifest(writer, &packed)?;
-        Ok(Backup {
+        let merged = Backup {
             is_full: backups[0].is_full,
             data_bytes,
             stored_bytes,
             manifest,
             ..last.clone()
-        })
+        };
+        self.parts_of(&merged).and(Ok(merged))
     }
 
     /// The listing comes first. So the writer of any file in it entered the catalog before that is read:

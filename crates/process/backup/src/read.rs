@@ -37,6 +37,11 @@ impl Backup {
     }
 }
 
+/// Describes a file that is lost. Any other error is no verdict.
+fn judge(error: anyhow::Error) -> Result<String> {
+    if BadFile::is_loss(&error) { Ok(error.to_string()) } else { Err(error) }
+}
+
 impl<'a> Series<'a> {
     /// Gives `write` the offset and data of all but the disk's zeros. `progress` is told how many parts
     /// are done, and of how many. If `prune` moves the data meanwhile, it starts again.
@@ -134,7 +139,8 @@ impl<'a> Series<'a> {
         for (read, is_copy) in self.copies_of(revision).zip([false, true]) {
             if let Err(error) = read
                 && !(is_copy && BadFile::is_missing(&error))
-                && self.newest_revision()? == Some(revision)
+                && revision > 0
+                && self.newest_revision()? == revision
             {
                 anyhow::bail!(
                     "{error}. Its twin is sound, and `holdfast backup prune` or `create` will write both anew"
@@ -144,20 +150,31 @@ impl<'a> Series<'a> {
         Ok(())
     }
 
+    /// Why no increment may build on that backup, if anything shows it without reading the data.
+    pub fn flaw_as_a_base(self, backup: &Backup) -> Result<Option<String>> {
+        if backup.is_suspect() {
+            return Ok(Some("release 2 made the last, and may have left a hole in it".to_owned()));
+        }
+        let checked = self.despite_pruning(|catalog| {
+            let chain =
+                catalog.chain(backup.id).context("the last backup has been pruned; try again")?;
+            let listed = self.repository.list(&self.data_folder())?;
+            self.expect_parts(&self.parts_of_all(chain)?, &listed.into_iter().collect())
+        });
+        checked.err().map(judge).transpose()
+    }
+
     pub(crate) fn faults_in(
         self,
         backup: &Backup,
         mut advance: impl FnMut(u64),
     ) -> Result<Vec<String>> {
-        let judge =
-            |error| if BadFile::is_loss(&error) { Ok(error.to_string()) } else { Err(error) };
         let parts = match self.parts_of(backup) {
             Ok(parts) => parts,
             Err(error) => return Ok(vec![judge(error)?]),
         };
         let check = |part: Part| {
-            let index = part.index(self, backup.origin.size_bytes);
-            let fault = index.and_then(|index| part.data(self, &index)).err();
+            let fault = part.read_all(self, backup.origin.size_bytes).err();
             Ok((part, fault.map(judge).transpose()?))
         };
         thread::scope(|scope| {

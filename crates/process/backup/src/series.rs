@@ -1,24 +1,18 @@
-//! The backups under one volume's name: where their files are, and how their catalog changes.
+//! The backups under one volume's name, and where their files are.
 //!
-//! Invariant: the catalog with the highest revision is the truth. A change creates the next revision,
-//! which the store lets only one writer do. So there is no lock to go stale, and no clock to trust.
+//! Invariant: each writer's files are in its own folder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::thread;
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 
-use crate::catalog::{Catalog, Writer};
-use crate::envelope::{self, Digest, Fault};
+use crate::catalog::Writer;
+use crate::envelope::{self, Digest};
 use crate::key::random;
 use crate::part::Part;
-use crate::repository::BadFile;
-use crate::{Backup, Repository};
-
-/// Older ones are of no use, but a listing that races a change must still find some revision.
-const REVISIONS_KEPT: u64 = 3;
-const MOST_RACES: usize = 100;
+use crate::{Backup, Repository, parallel};
 
 #[derive(Clone, Copy)]
 pub struct Series<'a> {
@@ -107,103 +101,6 @@ impl Series<'_> {
         matches!(steps[..], [writer] | [writer, _] if FromHex::from_hex(writer).map(Writer).is_ok())
     }
 
-    /// Losing the catalog would lose every backup, so each revision has a copy.
-    pub(crate) fn catalog_paths(&self, revision: u64) -> [String; 2] {
-        ["", ".copy"].map(|ending| format!("{}/catalog/{revision:012}{ending}", self.volume))
-    }
-
-    fn revisions(&self) -> Result<Vec<(u64, String)>> {
-        let files = self.repository.list(&format!("{}/catalog", self.volume))?;
-        let parse = |(path, _): (String, u64)| {
-            let revision = path.rsplit('/').next()?.get(..12)?.parse().ok()?;
-            self.catalog_paths(revision).contains(&path).then_some((revision, path))
-        };
-        Ok(files.into_iter().filter_map(parse).collect())
-    }
-
-    pub(crate) fn newest_revision(&self) -> Result<Option<u64>> {
-        Ok(self.revisions()?.iter().map(|it| it.0).max())
-    }
-
-    /// Reads each of the two files in turn.
-    pub(crate) fn copies_of(&self, revision: u64) -> impl Iterator<Item = Result<Catalog>> {
-        self.catalog_paths(revision).into_iter().map(move |path| {
-            self.repository.read(&path, None, |bytes| {
-                let catalog: Catalog = envelope::decode(self.repository.key(), bytes)?;
-                let is_here = catalog.volume == self.volume && catalog.revision == revision;
-                match (catalog.is_sound(), is_here) {
-                    (false, _) => Err(Fault::Damaged),
-                    (true, false) => Err(Fault::Misplaced),
-                    (true, true) => Ok(catalog),
-                }
-            })
-        })
-    }
-
-    /// An empty one, of revision 0, if the series is new.
-    pub(crate) fn catalog(&self) -> Result<Catalog> {
-        let mut newest = self.newest_revision()?;
-        loop {
-            let outcome = match newest {
-                Some(revision) => self.either_copy(revision),
-                None if self.repository.list(&self.data_folder())?.is_empty() => {
-                    Ok(Catalog { volume: self.volume.to_owned(), ..Catalog::default() })
-                }
-                None => {
-                    Err(self.repository.blame(&format!("{}/catalog", self.volume), Fault::Missing))
-                }
-            };
-            let Err(error) = outcome else { return outcome };
-            // Others may have gone on, and deleted that revision.
-            let now = self.newest_revision()?;
-            if now <= newest {
-                return Err(error);
-            }
-            newest = now;
-        }
-    }
-
-    fn either_copy(&self, revision: u64) -> Result<Catalog> {
-        let mut copies = self.copies_of(revision);
-        match copies.next().expect("there are two") {
-            Err(error) if BadFile::is_loss(&error) => copies.flatten().next().ok_or(error),
-            first => first,
-        }
-    }
-
-    /// Applies `edit` to the newest catalog until it changes nothing. That a file was created proves
-    /// too little: its revision may be one that has come and gone meanwhile.
-    pub(crate) fn change(&self, edit: impl Fn(&mut Catalog) -> Result<()>) -> Result<Catalog> {
-        for _ in 0..MOST_RACES {
-            let before = self.catalog()?;
-            let mut after = before.clone();
-            edit(&mut after)?;
-            if after == before {
-                for (revision, path) in self.revisions()? {
-                    if revision + REVISIONS_KEPT <= before.revision {
-                        self.repository.delete(&path)?;
-                    }
-                }
-                return Ok(before);
-            }
-            after.revision += 1;
-            assert!(after.is_sound());
-            let sealed = Bytes::from(envelope::encode(self.repository.key(), &after));
-            let [path, copy] = self.catalog_paths(after.revision);
-            if self.repository.create(&path, sealed.clone().into())? {
-                ensure!(
-                    !self.repository.create(&path, sealed.clone().into())?
-                        || self.newest_revision()? > Some(after.revision),
-                    "{} ignores If-None-Match, so commands that run at once could lose backups there; \
-                     use a store that has conditional writes",
-                    self.repository.url()
-                );
-                self.repository.put(&copy, sealed.into())?;
-            }
-        }
-        bail!("other commands keep changing the backups of {}; try again", self.volume)
-    }
-
     pub(crate) fn manifest_path(&self, (writer, digest): (Writer, Digest)) -> String {
         format!("{}/manifest-{}", self.folder_of(writer), hex::encode(digest))
     }
@@ -215,10 +112,29 @@ impl Series<'_> {
         })
     }
 
+    /// Asks by name for each part that is not among `listed` with its length.
+    pub(crate) fn expect_parts(
+        self,
+        parts: &[Part],
+        listed: &HashSet<(String, u64)>,
+    ) -> Result<()> {
+        let files = parts.iter().map(|it| (it.path(self), it.stored_bytes.into()));
+        let expect = |(path, bytes): (String, u64)| self.repository.expect(&path, bytes);
+        thread::scope(|scope| {
+            parallel::map(scope, files.filter(|it| !listed.contains(it)), expect).collect()
+        })
+    }
+
+    /// That the store has taken a file does not show that it still has it. So it is asked for each that
+    /// this writer has made.
     pub(crate) fn save_manifest(&self, writer: Writer, parts: &[Part]) -> Result<(Writer, Digest)> {
         let sealed = envelope::encode(self.repository.key(), &parts);
         let manifest = (writer, envelope::digest_of(&sealed));
-        self.repository.put(&self.manifest_path(manifest), sealed.into())?;
+        let (path, bytes) = (self.manifest_path(manifest), sealed.len() as u64);
+        self.repository.put(&path, sealed.into())?;
+        let own = Vec::from_iter(parts.iter().copied().filter(|it| it.writer == writer));
+        self.expect_parts(&own, &HashSet::new())?;
+        self.repository.expect(&path, bytes)?;
         Ok(manifest)
     }
 }

@@ -23,7 +23,16 @@ impl<'a> Series<'a> {
     /// An increment's `base` must be the newest backup. Any unfinished backup is given up.
     pub fn begin(self, origin: Origin, base: Option<&Backup>) -> Result<Upload<'a>> {
         assert!(base.is_none_or(|it| it.origin.size_bytes <= origin.size_bytes));
-        let record = Unfinished { id: Writer::new(), origin, base: base.map(|it| it.id) };
+        ensure!(
+            !base.is_some_and(Backup::is_suspect),
+            "no increment may build on release 2's backups"
+        );
+        let record = Unfinished {
+            id: Writer::new(),
+            origin,
+            base: base.map(|it| it.id),
+            is_gapless: true.into(),
+        };
         let before = self.catalog()?;
         self.change(|catalog| {
             // Were it put back after another had taken its place, two commands could take turns for ever.
@@ -38,9 +47,10 @@ impl<'a> Series<'a> {
     }
 
     /// The backup that was cut off, or that another command is still making. Both may finish it.
+    /// One that release 2 began is never finished.
     pub fn unfinished(self) -> Result<Option<Upload<'a>>> {
         let mut catalog = self.catalog()?;
-        Ok(catalog.unfinished.map(|record| {
+        Ok(catalog.unfinished.filter(|it| *it.is_gapless).map(|record| {
             let base = record.base.and(catalog.backups.pop()).map(|it| it.origin);
             Upload { series: self, record, base }
         }))
@@ -78,7 +88,11 @@ impl Upload<'_> {
                 .try_for_each(|part| part.map(|it| parts.push(it)))
         })?;
 
-        let manifest = series.save_manifest(record.id, &parts)?;
+        let manifest = series.save_manifest(record.id, &parts);
+        // The files of one that has been replaced may have been swept away.
+        let is_replaced = || anyhow::Ok(series.catalog()?.unfinished.as_ref() != Some(record));
+        ensure!(manifest.is_ok() || !is_replaced()?, series.overtaken());
+        let manifest = manifest?;
         let (data_bytes, stored_bytes) = part::totals(&parts);
         let catalog = series.change(|catalog| {
             if catalog.chain(record.id).is_none() {
@@ -92,6 +106,7 @@ impl Upload<'_> {
                     data_bytes,
                     stored_bytes,
                     manifest,
+                    is_gapless: record.is_gapless,
                 });
             }
             Ok(())
@@ -112,6 +127,12 @@ impl Upload<'_> {
         })
     }
 
+    /// Reads all of the part, since only its name vouches for it. `None` if it is another backup's.
+    fn span_of(&self, part: Part) -> Result<Option<Range<u64>>> {
+        let index = part.read_all(self.series, self.record.origin.size_bytes)?;
+        Ok((*index.writer == Some(self.record.id)).then_some(index.span))
+    }
+
     /// What earlier runs saved, as far as it goes without a gap, and where on the disk it ends.
     fn saved_parts(&self) -> Result<(Vec<Part>, u64)> {
         let Self { series, record, .. } = self;
@@ -120,9 +141,9 @@ impl Upload<'_> {
             Part::from_path(record.id, path).filter(|it| u64::from(it.stored_bytes) == *bytes)
         });
         let mut found: Vec<_> = thread::scope(|scope| {
-            let span = |part: Part| match part.index(*series, record.origin.size_bytes) {
+            let span = |part: Part| match self.span_of(part) {
                 Err(error) if BadFile::is_loss(&error) => Ok(None),
-                index => Ok(Some((index?.span, part))),
+                span => Ok(span?.map(|it| (it, part))),
             };
             parallel::map(scope, whole, span).filter_map(Result::transpose).collect::<Result<_>>()
         })?;

@@ -4,6 +4,7 @@
 //! volume, so that a cluster's work is spread out. A time in the future counts as a time in the past does.
 
 use std::num::{NonZeroU16, NonZeroU32};
+use std::ops::Range;
 
 use holdfast_block::VolumeId;
 use schemars::JsonSchema;
@@ -40,11 +41,15 @@ pub struct Schedules {
 }
 
 impl Schedule {
+    /// The one that has this time.
+    pub fn period(self, volume: VolumeId, time: u64) -> Range<u64> {
+        let every = u64::from(self.every_seconds.get());
+        let gone = (time % every + XxHash3_64::oneshot(&volume.0.to_le_bytes()) % every) % every;
+        time.saturating_sub(gone)..time.saturating_add(every - gone)
+    }
+
     pub fn is_due(self, volume: VolumeId, last: Option<u64>, now: u64) -> bool {
-        let offset = XxHash3_64::oneshot(&volume.0.to_le_bytes());
-        let period =
-            |time| (u128::from(time) + u128::from(offset)) / u128::from(self.every_seconds.get());
-        last.is_none_or(|last| period(last) != period(now))
+        last.is_none_or(|last| self.period(volume, last) != self.period(volume, now))
     }
 
     /// A whole period has gone by without one.

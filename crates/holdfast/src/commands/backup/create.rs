@@ -3,185 +3,165 @@
 //! Invariant: an increment is made only against the very snapshot that the newest backup is a copy of.
 //! Names can pass to other snapshots, so each is checked by its id once the connections are open.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
-use holdfast_backup::disk::{Pipeline, Reader};
+use holdfast_backup::disk::{Pipeline, Reader, lost_range};
 use holdfast_backup::{Backup, Key, Origin, Repository, Upload, stream};
-use holdfast_manager::api::{SnapshotInfo, SnapshotName, SnapshotState, VolumeInfo};
+use holdfast_manager::api::{SnapshotInfo, VolumeInfo};
 use holdfast_nbd::{BASE_ALLOCATION, DIRTY_BITMAP};
-use holdfast_runtime::client::Client;
-use holdfast_runtime::entropy;
 
 use super::gateway::{Gateway, connect, read_whole};
+use super::source::Source;
 use super::{Named, Settings, progress};
-use crate::commands::images::if_found;
 use crate::listing::binary_stdout;
 use crate::units::format_size;
 
-struct Source<'a> {
-    gateway: &'a Gateway,
-    client: Client,
-    volume: VolumeInfo,
-    /// How the names begin of the snapshots that are taken for backups to this place.
-    prefix: String,
+#[derive(Clone, Copy)]
+pub enum Order<'a> {
+    Now,
+    Snapshot(&'a str),
+    /// As the volume is now, unless this period has had its backup. The function says when the period ends.
+    Scheduled(&'a dyn Fn() -> u64),
 }
 
 pub fn run(
     repository: &Repository,
     gateway: &Gateway,
-    named: &Named,
+    volume: &VolumeInfo,
+    order: Order,
     mut full: bool,
 ) -> Result<Backup> {
-    let volume = gateway.client.show(&named.volume)?;
-    let series = repository.series(&named.volume)?;
-    let (client, prefix) = (gateway.client.about(&volume), format!("backup-{}-", series.tag()?));
-    let source = Source { gateway, client, volume, prefix };
-    let chosen =
-        named.name.as_ref().map(|it| source.client.show_snapshot(&source.name(it))).transpose()?;
+    let series = repository.series(&volume.name)?;
+    let source = Source::new(gateway, volume.clone(), &series.tag()?)?;
+    let chosen = match order {
+        Order::Snapshot(name) => Some(source.client.show_snapshot(&source.name(name))?),
+        Order::Now | Order::Scheduled(_) => None,
+    };
+    let period_end = || if let Order::Scheduled(end) = order { Some(end()) } else { None };
 
+    // An unfinished backup, and the range that its snapshot has lost. It stays until a new snapshot has that.
+    let mut stuck = None;
     if let Some(upload) = series.unfinished()?
         && chosen.as_ref().is_none_or(|it| source.is_origin(it, upload.origin()))
         && !(full && upload.base().is_some())
         && source.can_feed(&upload)?
     {
         eprintln!("Resuming the backup of {}", source.name(&upload.origin().snapshot));
-        let backup = source.copy(upload)?;
-        if chosen.is_some() {
-            return Ok(backup);
+        match source.copy(&upload) {
+            outcome if chosen.is_some() => return outcome,
+            Ok(_) => full = false,
+            Err(error) => stuck = Some((upload, lost_range(&error).ok_or(error)?)),
         }
-        full = false;
     }
 
+    // These are listed first, so one that another command has backed up meanwhile is seen to be needed.
+    let snapshots = source.snapshots()?;
     let newest = series.backups()?.pop();
     if let Some(newest) = &newest {
-        if !full && chosen.as_ref().is_some_and(|it| source.is_origin(it, &newest.origin)) {
-            eprintln!("That snapshot is already backed up as {}@{}", named.volume, newest.name());
-            return Ok(newest.clone());
-        }
         source.check_successor(&newest.origin, chosen.as_ref())?;
-    }
-    let snapshot = chosen.map_or_else(|| source.take_snapshot(), Ok)?;
-    let base = match newest.filter(|it| !full && it.origin.size_bytes <= snapshot.size_bytes) {
-        Some(newest) if !source.has(&newest.origin)? => {
-            eprintln!(
-                "{} lacks the snapshot of its last backup, so this one is full",
-                named.volume
-            );
-            None
+        if !full && source.is_volume_of(&newest.origin) {
+            if let Some(flaw) = series.flaw_as_a_base(newest)? {
+                eprintln!("This backup of {} is full, because {flaw}", volume.name);
+                full = true;
+            } else if chosen.as_ref().is_some_and(|it| source.is_origin(it, &newest.origin))
+                || period_end().is_some_and(|it| *newest.origin.period_end == Some(it))
+            {
+                let snapshot = source.name(&newest.origin.snapshot);
+                eprintln!("{snapshot} is already backed up as {}@{}", volume.name, newest.name());
+                source.discard_before(&newest.origin, &snapshots);
+                return Ok(newest.clone());
+            }
         }
-        newest => newest,
+    }
+    let is_needed = |it: &SnapshotInfo| {
+        chosen.as_ref().is_some_and(|chosen| chosen.id == it.id)
+            || stuck.as_ref().is_some_and(|(upload, _)| source.is_origin(it, upload.origin()))
+            || newest.as_ref().is_some_and(|newest| source.is_origin(it, &newest.origin))
     };
-    source.copy(series.begin(source.origin(snapshot)?, base.as_ref())?)
+    source.discard_own(snapshots.iter().filter(|it| !is_needed(it)));
+
+    let begin = |snapshot: SnapshotInfo| {
+        if let Some((_, lost)) = stuck {
+            source.check_is_rewritten(&snapshot, lost)?;
+        }
+        let base = match newest.filter(|it| !full && it.origin.size_bytes <= snapshot.size_bytes) {
+            Some(newest) if !source.has(&newest.origin)? => {
+                eprintln!(
+                    "{} lacks the snapshot of its last backup, so this one is full",
+                    volume.name
+                );
+                None
+            }
+            newest => newest,
+        };
+        series.begin(
+            Origin { period_end: period_end().into(), ..source.origin(snapshot)? },
+            base.as_ref(),
+        )
+    };
+    source.copy(&match chosen {
+        Some(snapshot) => begin(snapshot)?,
+        None => source.with_new_snapshot(begin)?,
+    })
 }
 
 /// To standard output. Nothing can build on such a backup, so the snapshot that was taken for it goes.
 pub fn send(key: Option<&Key>, gateway: &Gateway, named: &Named) -> Result<()> {
-    let (out, volume) = (binary_stdout()?, gateway.client.show(&named.volume)?);
-    let (client, prefix) = (gateway.client.about(&volume), "backup-stream-".to_owned());
-    let source = Source { gateway, client, volume, prefix };
-    let snapshot = match &named.name {
-        Some(name) => source.client.show_snapshot(&source.name(name))?,
-        None => source.take_snapshot()?,
+    let out = binary_stdout()?;
+    let source = Source::new(gateway, gateway.client.show(&named.volume)?, "stream")?;
+    let send = |snapshot: SnapshotInfo| {
+        let (name, origin) = (source.name(&snapshot.name), source.origin(snapshot)?);
+        source.while_exported(&name, |uri| {
+            let (_, pieces) = read_whole(uri, format!("backing up {name}"), gateway.timeout)?;
+            ensure!(source.has(&origin)?, "{name} has been deleted");
+            stream::send(out, key, (&named.volume, origin), pieces)
+        })
     };
-    let (name, origin) = (source.name(&snapshot.name), source.origin(snapshot)?);
-    let sent = source.while_exported(&name, |uri| {
-        let (_, pieces) = read_whole(uri, format!("backing up {name}"), gateway.timeout)?;
-        ensure!(source.has(&origin)?, "{name} has been deleted");
-        stream::send(out, key, (&named.volume, origin), pieces)
-    });
-    if named.name.is_none()
-        && let Err(error) = if_found(source.client.delete_snapshot(&name))
-    {
-        eprintln!("warning: {error}; run `holdfast snapshot delete {name}`");
-    }
-    eprintln!("Backed up {}: {} in all", named.volume, format_size(sent?));
+    let sent = match &named.name {
+        Some(name) => send(source.client.show_snapshot(&source.name(name))?)?,
+        None => {
+            source.discard_unread()?;
+            source.with_new_snapshot(|it| send(it.clone()).inspect(|_| source.discard(&it.name)))?
+        }
+    };
+    eprintln!("Backed up {}: {} in all", named.volume, format_size(sent));
     Ok(())
 }
 
 impl Source<'_> {
-    fn take_snapshot(&self) -> Result<SnapshotInfo> {
-        let name = self.name(&format!("{}{:08x}", self.prefix, entropy() as u32));
-        Ok(self.client.create_snapshot(&name, self.gateway.timeout)?)
-    }
-
-    /// `read` is given its URI.
-    fn while_exported<T>(
-        &self,
-        name: &SnapshotName,
-        read: impl FnOnce(&str) -> Result<T>,
-    ) -> Result<T> {
-        let client = &self.client;
-        let exports_before = client.show_snapshot(name)?.exports;
-        let export = client.ask_export(name)?;
-        let outcome =
-            client.await_export(name, &export, self.gateway.timeout).map(|uri| read(&uri));
-        if (name.name.starts_with(&self.prefix)
-            || exports_before.iter().all(|it| it.id != export.id))
-            && let Err(error) = if_found(client.end_idle_export(name, &export))
-        {
-            eprintln!("warning: {error}; end the export with `holdfast volume detach {name}`");
-        }
-        outcome?
-    }
-
-    fn name(&self, snapshot: &str) -> SnapshotName {
-        SnapshotName { volume: self.volume.name.clone(), name: snapshot.to_owned() }
-    }
-
-    fn cluster(&self) -> String {
-        self.gateway.cluster.id.to_string()
-    }
-
-    fn snapshots(&self) -> Result<Vec<SnapshotInfo>> {
-        Ok(self.client.list_snapshots(Some(&self.volume.name))?)
-    }
-
-    fn origin(&self, snapshot: SnapshotInfo) -> Result<Origin> {
-        let name = self.name(&snapshot.name);
-        ensure!(
-            snapshot.state == SnapshotState::Ready,
-            "{name} is not ready; see `holdfast status`"
-        );
-        let VolumeInfo { id, cache, limits, project, labels, serial, .. } = self.volume.clone();
-        Ok(Origin {
-            cluster: self.cluster(),
-            volume_id: id.0,
-            snapshot_id: snapshot.id,
-            snapshot: snapshot.name,
-            unix_time: snapshot.unix_time,
-            size_bytes: snapshot.size_bytes,
-            settings: serde_json::to_string(&Settings { cache, limits, project, labels, serial })?,
-        })
-    }
-
-    fn is_volume_of(&self, origin: &Origin) -> bool {
-        origin.cluster == self.cluster() && origin.volume_id == self.volume.id.0
-    }
-
-    fn is_origin(&self, snapshot: &SnapshotInfo, origin: &Origin) -> bool {
-        self.is_volume_of(origin)
-            && snapshot.name == origin.snapshot
-            && (snapshot.id, snapshot.unix_time) == (origin.snapshot_id, origin.unix_time)
-    }
-
-    fn has(&self, origin: &Origin) -> Result<bool> {
-        let snapshot = if_found(self.client.show_snapshot(&self.name(&origin.snapshot)))?;
-        // This fails if that was asked of another volume, which has taken the name.
-        self.client.show(&self.volume.name)?;
-        Ok(snapshot.is_some_and(|it| self.is_origin(&it, origin)))
-    }
-
     fn can_feed(&self, upload: &Upload) -> Result<bool> {
         Ok(self.has(upload.origin())? && upload.base().map_or(Ok(true), |it| self.has(it))?)
     }
 
+    fn check_is_rewritten(
+        &self,
+        snapshot: &SnapshotInfo,
+        Range { start, end }: Range<u64>,
+    ) -> Result<()> {
+        self.while_exported(&self.name(&snapshot.name), |uri| {
+            let mut disk = connect(uri, BASE_ALLOCATION, self.gateway.timeout)?;
+            let read = disk.read(start, (end - start) as u32);
+            disk.disconnect();
+            read.map(drop).with_context(|| {
+                format!(
+                    "{} cannot be backed up while it cannot be read between bytes {start} and {end} (see `holdfast status`)",
+                    self.volume.name
+                )
+            })
+        })
+    }
+
     /// The new backup will be the one that a restore takes, and will push older ones out.
     fn check_successor(&self, newest: &Origin, chosen: Option<&SnapshotInfo>) -> Result<()> {
-        let (name, owner) = (&self.volume.name, Settings::of(newest)?.project);
+        let (name, owner) = (&self.volume.name, Settings::of(newest)?);
         if !self.is_volume_of(newest) {
             ensure!(
-                owner == self.volume.project,
-                "the backups there are of an earlier {name}, in project {owner}. Use another folder or \
-                 prefix, or remove them with `holdfast backup prune {name} --keep-none`"
+                owner.project == self.settings.project
+                    && !owner.is_of_a_namesake(newest, &self.cluster(), &self.settings.project_id),
+                "the backups there are of an earlier {name}, in project {}. Use another folder or \
+                 prefix, or remove them with `holdfast backup prune {name} --keep-none`",
+                owner.project_id.as_ref().unwrap_or(&owner.project)
             );
         } else if let Some(chosen) = chosen {
             ensure!(
@@ -196,7 +176,7 @@ impl Source<'_> {
         Ok(())
     }
 
-    fn copy(&self, upload: Upload) -> Result<Backup> {
+    fn copy(&self, upload: &Upload) -> Result<Backup> {
         let timeout = self.gateway.timeout;
         let name = self.name(&upload.origin().snapshot);
         let reader = |uri: &str, start| {
@@ -205,7 +185,7 @@ impl Source<'_> {
             let changes =
                 upload.base().map(|it| connect(&format!("{DIRTY_BITMAP}{}", it.snapshot)));
             let changes = changes.transpose()?;
-            ensure!(self.can_feed(&upload)?, "a snapshot that it needs has been deleted");
+            ensure!(self.can_feed(upload)?, "a snapshot that it needs has been deleted");
             ensure!(
                 changes.as_ref().is_none_or(|it| it.info().can_block_status),
                 "the gateway cannot compare it with the last backup's snapshot; use --full"
@@ -227,19 +207,18 @@ impl Source<'_> {
             if backup.is_full { "in all" } else { "changed" },
             format_size(backup.stored_bytes),
         );
-        if let Err(error) = self.delete_snapshots_before(&backup.origin) {
-            eprintln!("warning: an earlier backup's snapshot stays until the next backup: {error}");
+        match self.snapshots() {
+            Ok(snapshots) => self.discard_before(&backup.origin, &snapshots),
+            Err(error) => eprintln!(
+                "warning: an earlier backup's snapshot stays until the next backup: {error}"
+            ),
         }
         Ok(backup)
     }
 
-    /// Only those that were taken for backups to this place. A later one may be another command's.
-    fn delete_snapshots_before(&self, origin: &Origin) -> Result<()> {
-        let snapshots = self.snapshots()?;
+    /// A later one may be another command's.
+    fn discard_before(&self, origin: &Origin, snapshots: &[SnapshotInfo]) {
         let own = snapshots.iter().position(|it| self.is_origin(it, origin)).unwrap_or(0);
-        for old in snapshots[..own].iter().filter(|it| it.name.starts_with(&self.prefix)) {
-            if_found(self.client.delete_snapshot(&self.name(&old.name)))?;
-        }
-        Ok(())
+        self.discard_own(snapshots[..own].iter());
     }
 }

@@ -1,20 +1,22 @@
 //! The steps of `holdfast backup run`.
 //!
 //! Invariant: it keeps nothing of its own. A volume stays due until its backup has been made,
-//! so the next run, on any machine, takes up what this one has left.
+//! so the next run, on any machine, takes up what this one has left. Only the cluster's clock is asked.
 
 use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
-use holdfast_backup::{Backup, KeptAreDamaged, Repository, Retention};
-use holdfast_manager::api::{Listing, VolumeInfo, VolumeSettings};
-use holdfast_trust::unix_time;
+use holdfast_backup::{Backup, Repository, Retention};
+use holdfast_manager::api::{Listing, Schedule, VolumeInfo, VolumeSettings};
 use rayon::prelude::*;
 
+use super::create::{self, Order};
+use super::describe;
 use super::gateway::Gateway;
-use super::{Named, create, describe};
 use crate::commands::images::if_found;
 use crate::listing::print_json;
+
+type Clock<'a> = &'a dyn Fn() -> u64;
 
 pub fn run(
     repository: &Repository,
@@ -24,10 +26,11 @@ pub fn run(
     json: bool,
 ) -> Result<()> {
     let mut due = gateway.client.list_some(listing)?;
-    due.retain(is_due);
+    let clock = &gateway.client.clock()?;
+    due.retain(|it| schedule_if_due(it, clock).is_some());
     due.sort_by_key(|it| it.schedules.backed_up_at);
     let attempt = |volume: &VolumeInfo| {
-        let made = back_up(repository, gateway, volume).transpose()?;
+        let made = back_up(repository, gateway, clock, volume).transpose()?;
         let made = made.inspect_err(|error| eprintln!("holdfast: {}: {error:#}", volume.name));
         Some(made.map(|it| describe(&volume.name, &it)))
     };
@@ -45,33 +48,38 @@ pub fn run(
     Ok(())
 }
 
-fn is_due(VolumeInfo { id, schedules, .. }: &VolumeInfo) -> bool {
-    schedules.backups.is_some_and(|it| it.is_due(*id, schedules.backed_up_at, unix_time()))
+fn schedule_if_due(
+    VolumeInfo { id, schedules, .. }: &VolumeInfo,
+    clock: Clock,
+) -> Option<Schedule> {
+    schedules.backups.filter(|it| it.is_due(*id, schedules.backed_up_at, clock()))
 }
 
 /// Hours may pass between the steps, so each looks at the schedule afresh.
 fn back_up(
     repository: &Repository,
     gateway: &Gateway,
+    clock: Clock,
     volume: &VolumeInfo,
 ) -> Result<Option<Backup>> {
     let (client, name) = (gateway.client.about(volume), &volume.name);
-    if !if_found(client.show(name))?.as_ref().is_some_and(is_due) {
-        return Ok(None);
-    }
-    let named = Named { volume: name.clone(), name: None };
-    let backup = create::run(repository, gateway, &named, false)?;
+    let Some(volume) = if_found(client.show(name))? else { return Ok(None) };
+    let Some(schedule) = schedule_if_due(&volume, clock) else { return Ok(None) };
+    let (series, period) = (repository.series(name)?, |time| schedule.period(volume.id, time));
+    let order = Order::Scheduled(&|| period(clock()).end);
+    let mut backup = create::run(repository, gateway, &volume, order, false)?;
     let pruned = client.show(name)?.schedules.backups.map_or(Ok(0), |schedule| {
-        let series = repository.series(name)?;
-        let retention = Retention { last: schedule.keep.get().into(), ..Retention::default() };
-        series.prune(&retention.expired(&series.backups()?))
+        let retention = Retention { periods: schedule.keep.get().into(), ..Retention::default() };
+        series.prune(&retention.expired(&series.of_same_volume_as(&backup.name())?))
     });
-    let damaged = pruned.as_ref().err().and_then(|it| it.downcast_ref::<KeptAreDamaged>());
-    if damaged.is_some_and(|it| it.backups.contains(&backup)) {
-        create::run(repository, gateway, &named, true)?;
+    // The prune may have met damage, and a backup that cannot be restored does not count.
+    if pruned.is_err() && series.verify(Some(&backup), |_, _| ())?.iter().any(|it| !it.1.is_empty())
+    {
+        backup = create::run(repository, gateway, &volume, order, true)?;
     }
-    // Were it to stay due, a backup every few minutes would push the older ones out.
-    let backed_up_at = Some(backup.origin.unix_time);
+    // The manager that dated the snapshot may be the one whose clock is wrong.
+    let served = period(backup.origin.period_end.expect("a schedule asked for it") - 1);
+    let backed_up_at = Some(backup.origin.unix_time.clamp(served.start, served.end - 1));
     client.set(name, &VolumeSettings { backed_up_at, ..VolumeSettings::default() })?;
     pruned.and(Ok(Some(backup)))
 }

@@ -4,6 +4,8 @@ mod create;
 mod due;
 mod gateway;
 mod restore;
+mod settings;
+mod source;
 
 use std::cell::Cell;
 use std::io::IsTerminal;
@@ -14,15 +16,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use holdfast_backup::{Backup, Key, Origin, Repository, Retention};
-use holdfast_manager::api::{Labels, Listing};
-use holdfast_map::{CacheMode, RateLimits};
+use holdfast_backup::{Backup, Key, Repository, Retention};
+use holdfast_manager::api::Listing;
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use self::create::Order;
+use self::settings::Settings;
 use crate::listing::{print_json, print_table};
 use crate::units::{format_size, parse_duration};
 
@@ -109,7 +111,7 @@ enum Action {
         #[command(flatten)]
         place: Place,
     },
-    /// Remove the backups, of one volume or of each, that no rule keeps. The newest always stays.
+    /// Remove the backups, of one volume or of each, that no rule keeps. Every rule keeps the newest.
     ///
     /// It removes none of a volume's backups if that would leave a damaged one in place of a sound one.
     Prune {
@@ -139,7 +141,7 @@ struct Keep {
     /// Keep this many of the newest.
     #[arg(long, alias = "keep", value_name = "COUNT")]
     keep_last: Option<usize>,
-    /// Keep those that are at most this much older than the newest, such as 30d.
+    /// Keep those that are at most this much older than either of the two newest, such as 30d.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     keep_within: Option<Duration>,
     /// Keep the last of each of this many days, in UTC, that have a backup.
@@ -177,22 +179,6 @@ impl FromStr for Named {
     }
 }
 
-/// What a restored volume takes over. Backups hold it as JSON, so a new field needs a default.
-#[derive(Serialize, Deserialize)]
-struct Settings {
-    cache: CacheMode,
-    limits: RateLimits,
-    project: String,
-    labels: Labels,
-    serial: String,
-}
-
-impl Settings {
-    fn of(origin: &Origin) -> Result<Self> {
-        Ok(serde_json::from_str(&origin.settings)?)
-    }
-}
-
 pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Result<()> {
     let key = || key_file.as_deref().map(Key::load).transpose();
     let open = |url: &str| {
@@ -208,7 +194,10 @@ pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Res
             create::send(key()?.as_ref(), &gateway.find(cluster)?, &source)
         }
         Action::Create { source, to, full, gateway } => {
-            let backup = create::run(&open(&to)?, &gateway.find(cluster)?, &source, full)?;
+            let (repository, gateway) = (open(&to)?, gateway.find(cluster)?);
+            let volume = gateway.client.show(&source.volume)?;
+            let order = source.name.as_deref().map_or(Order::Now, Order::Snapshot);
+            let backup = create::run(&repository, &gateway, &volume, order, full)?;
             if json { print_json(&describe(&source.volume, &backup)) } else { Ok(()) }
         }
         Action::Schedule(args) => {
@@ -247,10 +236,12 @@ fn describe(volume: &str, backup: &Backup) -> Value {
         "cluster": origin.cluster,
         "volume_id": origin.volume_id,
         "project": Settings::of(origin).ok().map(|it| it.project),
+        "project_id": Settings::of(origin).ok().and_then(|it| it.project_id),
         "snapshot": origin.snapshot,
         "unix_time": origin.unix_time,
         "size_bytes": origin.size_bytes,
         "full": backup.is_full,
+        "suspect": backup.is_suspect(),
         "data_bytes": backup.data_bytes,
         "stored_bytes": backup.stored_bytes,
     })
@@ -309,6 +300,10 @@ fn verify(repository: &Repository, named: Option<Named>, json: bool) -> Result<(
         {
             let name = format!("{volume}@{}", backup.name());
             match &faults[..] {
+                [] if backup.is_suspect() => eprintln!(
+                    "{name} is sound as stored. Release 2 made it, so it may lack data if it or one \
+                     that it builds on was resumed"
+                ),
                 [] => eprintln!("{name} is sound"),
                 [fault] => eprintln!("{name} is DAMAGED: {fault}"),
                 [fault, rest @ ..] => {
@@ -345,17 +340,19 @@ fn prune(
 ) -> Result<()> {
     let retention = Retention {
         last: keep.keep_last.unwrap_or(0),
+        periods: 0,
         within: keep.keep_within,
         daily: keep.keep_daily.unwrap_or(0),
         weekly: keep.keep_weekly.unwrap_or(0),
     };
-    let (mut removed, is_named) = (Vec::new(), volume.is_some());
+    let (mut removed, is_named, mut has_any) = (Vec::new(), volume.is_some(), false);
     let outcome = for_each(repository, volume, |volume| {
         let series = repository.series(volume)?;
         if !series.exists()? {
             ensure!(!is_named, "{} has no backup of {volume}", repository.url());
             return Ok(());
         }
+        has_any = true;
         let backups = series.backups()?;
         let doomed = match &keep.forget_volume_of {
             Some(name) => series.of_same_volume_as(name)?,
@@ -377,7 +374,12 @@ fn prune(
         removed.extend(doomed.iter().map(|it| describe(volume, it)));
         Ok(())
     });
-    if json { print_json(&removed).and(outcome) } else { outcome }
+    if json {
+        print_json(&removed)?;
+    }
+    outcome?;
+    ensure!(has_any, "{} has no backups", repository.url());
+    Ok(())
 }
 
 /// Is told how much is done, and of how much. A terminal gets a bar, and a log a line now and then.

@@ -79,7 +79,7 @@ impl Target<'_> {
             |why: &anyhow::Error| !is_damage(why) && !matches!(resumable(), Ok(None));
         let volume =
             images::complete(client, (&volume, &self.name), *timeout, copy, is_worth_keeping)?;
-        eprintln!("Restored {from} as {} ({})", volume.name, format_size(volume.size_bytes));
+        announce(&from, &volume);
         Ok(volume)
     }
 
@@ -101,17 +101,21 @@ impl Target<'_> {
             disk.flush()?;
             self.give_settings(&opening.volume, &origin)
         })?;
-        eprintln!("Restored {from} as {} ({})", volume.name, format_size(volume.size_bytes));
+        announce(&from, &volume);
         Ok(volume)
     }
 
     fn blank(&self, origin: &Origin) -> Result<NewVolume> {
-        let Settings { cache, project, serial, .. } = Settings::of(origin)?;
+        let Settings { cache, serial, .. } = Settings::of(origin)?;
         Ok(NewVolume {
             name: self.name.clone(),
             size_bytes: origin.size_bytes,
             cache,
-            project: self.project.clone().or(Some(project)),
+            project: Some(
+                self.project
+                    .clone()
+                    .map_or_else(|| Settings::own_project(origin, self.gateway), Ok)?,
+            ),
             serial: Some(serial),
             ..NewVolume::default()
         })
@@ -142,4 +146,8 @@ impl Target<'_> {
             VolumeSettings { labels: labels.into_iter().collect(), ..Default::default() };
         Ok(self.gateway.client.about(volume).set(&volume.name, &settings).map(drop)?)
     }
+}
+
+fn announce(from: &str, VolumeInfo { name, size_bytes, project, .. }: &VolumeInfo) {
+    eprintln!("Restored {from} as {name} ({}), in project {project}", format_size(*size_bytes));
 }

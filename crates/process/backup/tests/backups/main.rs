@@ -1,6 +1,9 @@
 //! Backups of a disk in memory, to a real folder.
 
+mod faults;
+mod faulty_store;
 mod restores;
+mod stores;
 
 use std::fs;
 use std::ops::Range;
@@ -8,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_backup::{Backup, Key, Origin, Piece, Repository, Retention, Series, Upload};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -404,7 +407,27 @@ fn each_rule_keeps_what_it_says() -> Result<()> {
     assert_eq!(kept(none), [17]);
     assert_eq!(kept(Retention { daily: 3, ..none }), [13, 15, 17]);
     assert_eq!(kept(Retention { last: 2, weekly: 5, ..none }), [13, 16, 17]);
-    assert_eq!(kept(Retention { within: Some(Duration::from_hours(24)), ..none }), [15, 16, 17]);
+    assert_eq!(
+        kept(Retention { within: Some(Duration::from_hours(24)), ..none }),
+        [14, 15, 16, 17]
+    );
+
+    let with_one_dated = |unix_time, rules: Retention| {
+        let mut all = backups.clone();
+        all[17].origin.unix_time = unix_time;
+        rules.expired(&all)
+    };
+    let (week, days) = (
+        Retention { within: Some(Duration::from_hours(168)), ..none },
+        Retention { daily: 7, ..none },
+    );
+    assert_eq!(with_one_dated(4_000_000_000, week), week.expired(&backups));
+    assert_eq!(with_one_dated(backups[9].origin.unix_time, days), days.expired(&backups[..17]));
+
+    // Ten runs of a schedule, while clocks disagree about which of two periods it is.
+    let mut burst = backups.clone();
+    burst[8..].iter_mut().for_each(|it| *it.origin.period_end = Some(it.number % 2));
+    assert_eq!(Retention { periods: 6, ..none }.expired(&burst), backups[..4]);
     Ok(())
 }
 
@@ -452,22 +475,45 @@ fn places_are_taken_as_people_type_them_or_refused() -> Result<()> {
     {
         assert!(refusal(Repository::open(url, None)).contains("file:///DIR"), "{url}");
     }
+    for (reason, urls) in [
+        (
+            "another machine",
+            &["me@host:/srv", "10.0.0.1:/export", "nas:/a", "//nas/a", r"\\nas\a"][..],
+        ),
+        ("quotes", &["\"s3://backups/a\"", "'/mnt/a'", "“/mnt/a”"]),
+        (
+            "expanded",
+            &["~/a", "$HOME/a", "/mnt/${SITE}", "file:///mnt/$SITE", "s3://b/$(hostname)"],
+        ),
+        ("invisible", &["\u{feff}s3://backups/a", "/mnt/a\r", " /mnt/a"]),
+    ] {
+        for url in urls {
+            assert!(refusal(Repository::open(url, None)).contains(reason), "{url}");
+        }
+    }
+    for meant in ["./a:b", "./~", "backups", "/mnt/c$/12:00", "file:///mnt/%24SITE"] {
+        Repository::open(meant, None)?;
+    }
     assert!(["", "..", "a/b"].iter().all(|name| first.series(name).is_err()));
     Ok(())
+}
+
+fn golden(version: u8) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../../testing/golden/backup-{version}"))
+}
+
+fn golden_disks() -> [Vec<u8>; 2] {
+    [[1, 2, 3, 0], [1, 0, 4, 5]].map(|it| it.map(|byte| [byte; BLOCK]).concat())
 }
 
 /// Each folder has a full backup and an increment, as the first build with that version stored them.
 #[test]
 fn golden_bytes_of_each_version_restore() -> Result<()> {
-    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/golden/backup-1");
     for (name, key) in [("plain", None), ("encrypted", KEY)] {
-        let repository = open(&golden, key)?;
+        let repository = open(&golden(1), key)?;
         let series = repository.series(name)?;
-        let disks = [[1, 2, 3, 0], [1, 0, 4, 5]].map(|it| it.map(|byte| [byte; BLOCK]).concat());
-        let origin = series.unfinished()?.unwrap().origin().clone();
-        assert_eq!((origin.volume_id, origin.snapshot_id, origin.unix_time), (1, 2, 3));
         let backups: [_; 2] = series.backups()?.try_into().unwrap();
-        expect_whole(series, &Vec::from_iter(backups.into_iter().zip(disks)))?;
+        expect_whole(series, &Vec::from_iter(backups.into_iter().zip(golden_disks())))?;
     }
     Ok(())
 }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a command that gives up waiting to destroy something cancels its job, or says that it could not.
 
+mod clock;
+
 use std::time::Duration;
 
 use holdfast_manager::api::{

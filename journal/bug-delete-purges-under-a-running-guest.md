@@ -10,4 +10,4 @@ Promise O3. Found by a separate model run that tested OpenStack and tenants.
 
 **Tests.** `test_nothing_is_deleted_or_reverted_while_its_gateway_is_silent` and `test_a_stopped_instances_volume_is_not_deleted`.
 
-**The cost.** After `reset-state`, a volume whose instance has really gone needs `holdfast volume detach` before Cinder can delete it. The log says so.
+**The cost.** After `reset-state`, a volume whose instance has really gone needs `holdfast volume release` before Cinder can delete it. The log says so.

@@ -15,8 +15,8 @@ has no `launched_at`, which Cinder sets as it finishes, deleting it gives the vo
 | The status `error_managing_deleting` alone | A delete that fails once, or `reset-state`, replaces it. It is still heeded, for adoptions that release 2 began. |
 | A third label with the old name | It would refuse volumes with 30 labels, which work today, and Cinder's finish could not clear it. |
 
-**The same mistake elsewhere.** Reading each operation for what a failure leaves found four more. A clone's temporary snapshot stayed on its source if its delete failed, since a repeat skipped it.
-A group's snapshot stayed under a name that Cinder never learned. So did the snapshot from which a group was cloned. An upload's export kept its volume from being deleted. A repeat, or the record's delete, now removes each.
+**The same mistake elsewhere.** Reading each operation for what a failure leaves found three more. A clone's temporary snapshot stayed on its source if its delete failed, since a repeat skipped it.
+A group's snapshot stayed under a name that Cinder never learned. So did the snapshot from which a group was cloned. A repeat, or the record's delete, now removes each.
 
 **Tests.** `test_a_refused_adoption_leaves_the_volume_as_it_was` and `test_an_adoption_that_failed_under_release_2_is_not_erased`. `test_each_call_fails.py` begins an outage at each call of 21 operations, before and after it takes effect.
 

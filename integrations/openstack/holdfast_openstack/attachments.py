@@ -76,7 +76,7 @@ class Attachments:
             if not (User.service(it["gateway"]).has(it) and it["ready"] and not it["clients"]):
                 raise Conflict(
                     f"{volume['name']} may be in use at gateway {it['gateway']}. "
-                    f"If it is not, run `holdfast volume detach {volume['name']}`"
+                    f"If it is not, run `holdfast volume release {it['id']}`"
                 )
         for it in reversed(volume["attachments"]):
             self._end(it["id"], may_force=False)

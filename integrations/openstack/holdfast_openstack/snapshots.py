@@ -48,13 +48,6 @@ class Snapshots:
             shown = self._api.get(path("volumes", volume, "snapshots", name))
             self._api.delete(path("volumes", volume, "snapshots", name, id=shown["id"]))
 
-    def discard_all(self, volume: str, prefix: str) -> None:
-        """Those that a call which was cut off left exported, and which would therefore keep their volume."""
-        for it in self._api.get(path("volumes", volume, "snapshots")):
-            if it["name"].startswith(prefix) and it["exports"]:
-                self._api.delete(path("volumes", volume, "snapshots", it["name"], "export"))
-                self.delete(volume, it["name"])
-
     @contextlib.contextmanager
     def temporary(self, volume: str, name: str) -> Iterator[None]:
         try:

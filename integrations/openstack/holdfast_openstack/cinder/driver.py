@@ -49,7 +49,6 @@ brick.register()
 
 # Holdfast refuses a clone that would have more.
 MOST_ANCESTORS = 5
-UPLOAD = "upload-"
 
 Updates = tuple[Json | None, list[Json] | None]
 
@@ -57,6 +56,12 @@ Updates = tuple[Json | None, list[Json] | None]
 def snapshot_name(snapshot: objects.Snapshot) -> str:
     """One that was taken over, or taken with its group, has a name that Cinder did not choose."""
     return str(snapshot.provider_location or snapshot.name)
+
+
+def other_records(snapshot: objects.Snapshot, name: str) -> list[objects.Snapshot]:
+    """Of its volume's snapshot of that name. Two that take one over at the same moment both get it."""
+    siblings = objects.SnapshotList.get_all_for_volume(snapshot.obj_context.elevated(), snapshot.volume_id)
+    return [it for it in siblings if it.id != snapshot.id and snapshot_name(it) == name]
 
 
 class Driver(driver.VolumeDriver):
@@ -144,7 +149,6 @@ class Driver(driver.VolumeDriver):
             if LABEL not in shown["labels"]:
                 raise api.Conflict(f"it lacks the label {LABEL}, so it may not be Cinder's; use `cinder unmanage`")
             self._attachments.release_leftovers(shown)
-            self._snapshots.discard_all(volume.name, UPLOAD)
             purge = self.configuration.holdfast_purge
             self._api.delete(path("volumes", volume.name, id=shown["id"], with_snapshots=True, purge=purge))
         except api.NotFound:
@@ -196,7 +200,9 @@ class Driver(driver.VolumeDriver):
         self._snapshots.take(snapshot.volume_name, snapshot.name)
 
     def delete_snapshot(self, snapshot: objects.Snapshot) -> None:
-        self._snapshots.delete(snapshot.volume_name, snapshot_name(snapshot))
+        name = snapshot_name(snapshot)
+        if all(it.status == "deleting" for it in other_records(snapshot, name)):
+            self._snapshots.delete(snapshot.volume_name, name)
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
         """A rollback happens whole or not at all."""
@@ -296,7 +302,7 @@ class Driver(driver.VolumeDriver):
                 images.write(file, uri, luks)
 
     def copy_volume_to_image(self, context: Any, volume: objects.Volume, image_service: Any, image_meta: Json) -> None:
-        name = f"{UPLOAD}{image_meta['id']}"
+        name = f"upload-{image_meta['id']}"
         with image_utils.temporary_file() as file:
             with (
                 self._snapshots.temporary(volume.name, name),
@@ -403,8 +409,7 @@ class Driver(driver.VolumeDriver):
 
     def _existing_snapshot(self, snapshot: objects.Snapshot, reference: Mapping[str, str]) -> Json:
         shown = existing.find(self._api, reference, "volumes", snapshot.volume_name, "snapshots")
-        siblings = objects.SnapshotList.get_all_for_volume(snapshot.obj_context.elevated(), snapshot.volume_id)
-        if any(it.id != snapshot.id and snapshot_name(it) == shown["name"] for it in siblings):
+        if other_records(snapshot, shown["name"]):
             raise exception.ManageExistingInvalidReference(existing_ref=reference, reason="already managed")
         return shown
 

@@ -89,9 +89,11 @@ def test_nothing_is_deleted_or_reverted_while_its_gateway_is_silent(cinder, clus
 
 def test_a_stopped_instances_volume_is_not_deleted(cinder, cluster):
     cinder.driver.initialize_connection(volume := cinder.volume(), nova(2))
-    with pytest.raises(exception.VolumeIsBusy):
+    with pytest.raises(exception.VolumeIsBusy) as refusal:
         cinder.driver.delete_volume(volume)
     assert attached(cluster, volume) == [("gateway2", "active")]
+    cluster.run(str(refusal.value.__cause__).split("`holdfast ")[1].strip("`"))
+    cinder.driver.delete_volume(volume)
 
 
 def test_a_dead_host_loses_its_volumes_and_gets_no_more(cinder, cluster):

@@ -196,6 +196,29 @@ def test_an_adoption_that_failed_under_release_2_is_not_erased(cinder, cluster):
     assert [cluster.show(it)["labels"] for it in (unlabelled, labelled)] == [{}, {}]
 
 
+def test_the_trash_gets_every_snapshot_whatever_its_name(cinder, cluster):
+    volume = cinder.volume()
+    cluster.run(f"snapshot create {volume.name}@upload-to-dr")
+    cluster.run(f"volume uri {volume.name}@upload-to-dr")
+    cinder.new_driver(holdfast_purge=False).delete_volume(volume)
+    cluster.run(f"volume undelete {volume.name}")
+    assert cluster.show(volume)["snapshots"] == 1
+
+
+def test_a_snapshot_that_two_records_took_over_at_once_goes_with_the_last(cinder, cluster):
+    volume = cinder.volume()
+    cluster.run(f"snapshot create {volume.name}@monday")
+    records = [cinder.snapshot_record(volume) for _ in range(2)]
+    updates = [cinder.driver.manage_existing_snapshot(it, {"source-name": "monday"}) for it in records]
+    for record, update in zip(records, updates, strict=True):
+        record.update(update)
+        record.save()
+    for record, left in zip(records, [1, 0], strict=True):
+        cinder.driver.delete_snapshot(record)
+        record.destroy()
+        assert cluster.show(volume)["snapshots"] == left
+
+
 def test_a_refused_extension_leaves_the_limits(cinder, cluster):
     volume = cinder.volume(volume_type_id=cinder.type(total_iops_sec_per_gb="1"))
     with pytest.raises(api.Error):

@@ -509,8 +509,9 @@ fn golden_disks() -> [Vec<u8>; 2] {
 /// Each folder has a full backup and an increment, as the first build with that version stored them.
 #[test]
 fn golden_bytes_of_each_version_restore() -> Result<()> {
-    for (name, key) in [("plain", None), ("encrypted", KEY)] {
-        let repository = open(&golden(1), key)?;
+    let kinds = |version| [(version, "plain", None), (version, "encrypted", KEY)];
+    for (version, name, key) in (1..=holdfast_backup::FORMAT.newest()).flat_map(kinds) {
+        let repository = open(&golden(version), key)?;
         let series = repository.series(name)?;
         let backups: [_; 2] = series.backups()?.try_into().unwrap();
         expect_whole(series, &Vec::from_iter(backups.into_iter().zip(golden_disks())))?;

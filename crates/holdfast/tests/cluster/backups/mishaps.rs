@@ -141,6 +141,9 @@ fn the_guide_restores_only_the_projects_own_volumes() -> Result<()> {
         }
         eventually("an empty project", || Ok(cluster.run("project delete acme").ok()))?;
     }
+    cluster.finish()?;
+
+    let cluster = Cluster::up(one_drive_each())?;
     let guide = include_str!("../../../../../docs/guides/restoring-a-tenant.md");
     let steps = guide.split("```").find(|it| it.contains("project create")).unwrap();
     let script = format!(

@@ -15,6 +15,11 @@ impl Builds {
         self.0.insert(first_of_its_process(from), build);
     }
 
+    /// Also of processes that the map does not have yet.
+    pub fn all(&self) -> impl Iterator<Item = Build> {
+        self.0.values().copied()
+    }
+
     pub fn of(&self, endpoint: Endpoint) -> Option<Build> {
         self.0.get(&first_of_its_process(endpoint)).copied()
     }

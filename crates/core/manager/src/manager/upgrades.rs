@@ -101,8 +101,8 @@ impl Manager {
     /// For the swap that founds a cluster's first groups: the newest release that all its known processes
     /// speak. It holds no data yet, so an older process that comes later loses nothing by being refused.
     pub(super) fn first_release(&self, view: View) -> Option<Edit> {
-        let builds = self.processes(view).into_iter().filter_map(|(.., build)| build);
-        let release = builds.map(|it| it.release).min()?;
+        let releases = view.fleet.builds.all().map(|it| it.release);
+        let release = releases.fold(self.config.build.release, Release::min);
         (view.map.groups.is_empty() && release > view.map.decided_release())
             .then(|| view.map.put(Record::ActiveRelease(release)).saved(Saving::Afterwards))
     }

@@ -2,7 +2,7 @@
 
 use holdfast_manager::Config;
 use holdfast_manager::api::{FinishUpgrade, MapRebuildState, Request, Response};
-use holdfast_map::{Endpoint, ManagerId};
+use holdfast_map::{Endpoint, GatewayId, LaneId, ManagerId};
 use holdfast_wire::notice::Notice;
 use holdfast_wire::{Build, Message, Node, Release};
 
@@ -56,8 +56,11 @@ fn a_new_cluster_starts_at_the_newest_release_that_all_its_processes_speak() {
         let mut world = World::new(3, 4, 1);
         install_managers(&mut world, 3);
         world.introduce_managers();
-        let from = server(&world, 1);
-        connect(&mut world, from, oldest);
+        connect(
+            &mut world,
+            Endpoint::Lane(LaneId { gateway: GatewayId::named("a"), index: 0 }),
+            oldest,
+        );
         world.run_until_healthy(20);
         assert_eq!(world.status(0).active_release, oldest);
 

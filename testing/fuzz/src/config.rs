@@ -79,8 +79,8 @@ fn use_credential(path: &Path, token: &str) {
     let Ok(keyring) = Keyring::open(path, Path::new("/nonexistent")) else { return };
     let (trust, certificate) = (keyring.trust(), keyring.certificate());
     let _ = (certificate.expires_soon(), trust.judge_token(token));
-    let _ = trust.token_for(&certificate, Duration::MAX).map(|it| trust.judge_token(&it.token));
-    let _ = trust
-        .renewal(&[0; 32])
-        .map(|it| trust.judge(&Vec::from_iter(it.chain.into_iter().map(Into::into))));
+    let chain = trust.renewal(&[0; 32]).into_iter().flat_map(|it| it.chain);
+    if let Ok(own) = trust.judge(&Vec::from_iter(chain.map(Into::into))) {
+        let _ = trust.token_for(&own, Duration::MAX).map(|it| trust.judge_token(&it.token));
+    }
 }

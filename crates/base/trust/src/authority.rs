@@ -2,10 +2,12 @@
 //!
 //! Invariant: each authority is endorsed by the one before it, and its credentials carry the
 //! endorsements. So old and new credentials accept each other, and can be replaced in any order.
+//! Each serial is higher than all on record, whatever any clock says.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use holdfast_block::VolumeId;
 use pem::Pem;
@@ -48,6 +50,7 @@ pub struct Authority {
     key: KeyPair,
     /// Everything but the key. Authorities and endorsements are oldest first.
     blocks: Vec<Pem>,
+    serials: Serials,
 }
 
 impl Authority {
@@ -70,12 +73,15 @@ impl Authority {
         }
         let path = folder.join(SECRETS);
         let text = fs::read(&path).map_err(Error::at(&path))?;
+        let issued = issued_serials(folder)?;
         let parse = || {
             let mut blocks = pem::parse_many(text).ok()?;
             let key = KeyPair::try_from(contents(&blocks, PRIVATE_KEY).next()?).ok()?;
             let serial = authority_in(contents(&blocks, AUTHORITY).last()?)?;
             blocks.retain(|block| block.tag() != PRIVATE_KEY);
-            Some(Self { folder: folder.into(), serial, key, blocks })
+            let authorities = contents(&blocks, AUTHORITY).filter_map(authority_in);
+            let serials = Serials::above(authorities.chain(issued));
+            Some(Self { folder: folder.into(), serial, key, blocks, serials })
         };
         parse().ok_or_else(|| Error::invalid(&path, "it is damaged; restore it from a backup"))
     }
@@ -86,7 +92,8 @@ impl Authority {
     }
 
     fn begin(folder: &Path, mut blocks: Vec<Pem>, before: Option<&Self>) -> Result<Self, Error> {
-        let (serial, key) = (new_serial(), KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
+        let serials = Serials::above(before.map(|it| it.serials.next()));
+        let (serial, key) = (serials.next(), KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
         let params = authority_params(serial);
         blocks.push(Pem::new(AUTHORITY, params.self_signed(&key)?.der().to_vec()));
         if let Some(before) = before {
@@ -97,7 +104,7 @@ impl Authority {
         write_private(&folder.join(SECRETS), &encode(&[&blocks[..], &secret].concat()))?;
         let public = contents(&blocks, AUTHORITY).map(|der| Pem::new(CERTIFICATE, der));
         write_private(&folder.join(PUBLIC), &encode(&public.collect::<Vec<_>>()))?;
-        Ok(Self { folder: folder.into(), serial, key, blocks })
+        Ok(Self { folder: folder.into(), serial, key, blocks, serials })
     }
 
     pub fn serial(&self) -> Serial {
@@ -115,7 +122,7 @@ impl Authority {
 
     /// It is on record before anyone has it, so it can always be revoked.
     pub fn issue(&self, identity: &Identity, terms: &Terms) -> Result<Credential, Error> {
-        let (serial, key) = (new_serial(), KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
+        let (serial, key) = (self.serials.next(), KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
         // It is valid from 1975, so that a machine whose clock a power cut has reset gets back in.
         let mut params = CertificateParams::new(terms.hosts.clone())?;
         let expiry = SystemTime::now().checked_add(terms.valid_for);
@@ -151,15 +158,11 @@ impl Authority {
 
     /// Everything that it and its predecessors have signed, by identity and then oldest first.
     pub fn issued(&self) -> Result<Vec<Certificate>, Error> {
-        let folder = self.folder.join(ISSUED);
         let mut issued = Vec::new();
-        for entry in fs::read_dir(&folder).map_err(Error::at(&folder))? {
-            let path = entry.map_err(Error::at(&folder))?.path();
-            if path.extension().is_some_and(|extension| extension == "pem") {
-                let block = pem::parse(fs::read(&path).map_err(Error::at(&path))?).ok();
-                let certificate = block.and_then(|block| Certificate::parse(block.contents()));
-                issued.push(certificate.ok_or_else(|| Error::invalid(&path, "it is damaged"))?);
-            }
+        for path in records(&self.folder)? {
+            let block = pem::parse(fs::read(&path).map_err(Error::at(&path))?).ok();
+            let certificate = block.and_then(|block| Certificate::parse(block.contents()));
+            issued.push(certificate.ok_or_else(|| Error::invalid(&path, "it is damaged"))?);
         }
         issued.sort_by_key(|it| (it.identity.clone(), it.serial));
         Ok(issued)
@@ -175,8 +178,34 @@ fn authority_params(serial: Serial) -> CertificateParams {
     params
 }
 
-/// Milliseconds and then chance, so later ones are higher. DER keeps it at eight bytes.
-fn new_serial() -> Serial {
-    let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Serial((1 << 62) | (millis << 20 & (u64::MAX >> 2)) | rand::random::<u64>() >> 44)
+fn records(authority: &Path) -> Result<Vec<PathBuf>, Error> {
+    let folder = authority.join(ISSUED);
+    let list = || fs::read_dir(&folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>();
+    let mut paths = list().map_err(Error::at(&folder))?;
+    paths.retain(|it| it.extension().is_some_and(|extension| extension == "pem"));
+    Ok(paths)
+}
+
+/// By the records' names, so that a damaged one still counts. The first record makes their folder.
+fn issued_serials(authority: &Path) -> Result<Vec<Serial>, Error> {
+    let folder = authority.join(ISSUED);
+    let has_any = folder.try_exists().map_err(Error::at(&folder))?;
+    let records = if has_any { records(authority)? } else { Vec::new() };
+    Ok(records.iter().filter_map(|it| it.file_stem()?.to_str()?.parse().ok()).collect())
+}
+
+/// The highest so far. Steps are random, so two copies of an authority seldom give out the same one.
+struct Serials(AtomicU64);
+
+impl Serials {
+    /// A new cluster begins anywhere in a range that DER keeps at eight bytes.
+    fn above(used: impl IntoIterator<Item = Serial>) -> Self {
+        let first = || 1 << 62 | rand::random::<u64>() >> 8;
+        Self(used.into_iter().max().map_or_else(first, |it| it.0).into())
+    }
+
+    fn next(&self) -> Serial {
+        let step = rand::random_range(1..1 << 30);
+        Serial(self.0.fetch_add(step, Ordering::Relaxed).saturating_add(step))
+    }
 }

@@ -123,8 +123,9 @@ impl Keyring {
         if own.certificate != old.own.certificate {
             // The old authority tells whether it is of this cluster, even if that one has been revoked since.
             let as_at_first = Trust { own: old.own.clone(), revoked: BTreeSet::new() };
+            let afterwards = Trust { own: own.clone(), revoked: old.revoked.clone() };
             let judged = (as_at_first.judge(&own.signer.cert))
-                .and_then(|it| old.still_accepts(&it).map(|()| it))
+                .and_then(|_| afterwards.judge(&own.signer.cert))
                 .map_err(|why| Error::invalid(path, why))?;
             if judged.identity != old.own.certificate.identity {
                 return Err(Error::invalid(path, format!("it is {}'s", judged.identity)));

@@ -146,7 +146,7 @@ impl ServerCertVerifier for Judge<Role> {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let identity = self.0.judge(&chain_of(first, rest)).map_err(refusal)?.identity;
+        let identity = self.0.judge(&chain_of(first, rest)).map_err(refusal)?.certificate.identity;
         match identity.role == self.1 {
             true => Ok(ServerCertVerified::assertion()),
             false => Err(refusal(Distrust::Misused(identity))),

@@ -1,9 +1,10 @@
 //! What a process believes at one moment: its own credential, and what has been revoked.
 //!
-//! Invariant: a certificate is accepted only if an authority that is not revoked stands behind it,
-//! and it is itself neither revoked nor expired.
+//! Invariant: a certificate is accepted only if it has not expired, and an authority that this process
+//! knows stands behind it, by a chain of which no link is revoked.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::time::Duration;
 
 use holdfast_wire::notice::{Culprit, Renewal};
@@ -11,6 +12,7 @@ use rustls::SignatureScheme;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert, ring::ECDSA_P256_SHA256};
 
+use crate::certificate::authority_in;
 use crate::clock::steady_time;
 use crate::{Certificate, Chain, Credential, Identity, Serial};
 
@@ -20,6 +22,36 @@ const RENEWAL: &[u8] = b"Holdfast renewal ";
 pub struct Trust {
     pub own: Credential,
     pub revoked: BTreeSet<Serial>,
+}
+
+/// A certificate that has been judged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    pub(crate) certificate: Certificate,
+    /// From the one that issued it, to the one that the judge knew.
+    pub(crate) authorities: Vec<Serial>,
+}
+
+impl Accepted {
+    /// Revoking any of these overturns the judgement.
+    pub fn serials(&self) -> impl Iterator<Item = Serial> {
+        [self.serial].into_iter().chain(self.authorities.iter().copied())
+    }
+
+    pub fn check_expiry(&self) -> Result<(), Distrust> {
+        if self.expires < steady_time() {
+            return Err(Distrust::Expired(self.identity.clone()));
+        }
+        Ok(())
+    }
+}
+
+impl Deref for Accepted {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.certificate
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,36 +81,33 @@ impl Distrust {
 
 impl Trust {
     /// Says whose certificate this is. That the peer holds its key is for TLS to prove.
-    pub fn judge(&self, chain: &[CertificateDer]) -> Result<Certificate, Distrust> {
+    pub fn judge(&self, chain: &[CertificateDer]) -> Result<Accepted, Distrust> {
         let (first, endorsements) = chain.split_first().ok_or(Distrust::Absent)?;
         let certificate = Certificate::parse(first).ok_or(Distrust::Foreign)?;
-        let authorities = self.own.authorities.iter();
-        let anchors: Vec<_> = (authorities.filter(|(serial, _)| !self.revoked.contains(serial)))
-            .filter_map(|(_, der)| anchor_from_trusted_cert(der).ok())
-            .collect();
+        let first = EndEntityCert::try_from(first).map_err(|_| Distrust::Foreign)?;
         // Expiry is judged afterwards, so that only a name that is genuine gets into the log.
         let time = UnixTime::since_unix_epoch(Duration::from_secs(certificate.expires));
-        let is_genuine = EndEntityCert::try_from(first).is_ok_and(|it| {
-            let (algorithms, usage) = (&[ECDSA_P256_SHA256], KeyUsage::client_auth());
-            it.verify_for_usage(algorithms, &anchors, endorsements, time, usage, None, None).is_ok()
-        });
-        if !is_genuine {
-            return Err(Distrust::Foreign);
-        }
-        self.still_accepts(&certificate).map(|()| certificate)
+        let known = self.own.authorities.iter().filter(|it| !self.revoked.contains(&it.0));
+        let (serials, anchors): (Vec<Serial>, Vec<_>) = known
+            .filter_map(|(serial, der)| Some((*serial, anchor_from_trusted_cert(der).ok()?)))
+            .unzip();
+        let (algorithms, usage) = (&[ECDSA_P256_SHA256], KeyUsage::client_auth());
+        let path =
+            (first.verify_for_usage(algorithms, &anchors, endorsements, time, usage, None, None))
+                .map_err(|_| Distrust::Foreign)?;
+        let anchor = anchors.iter().position(|it| it == path.anchor()).map(|at| serials[at]);
+        let links = path.intermediate_certificates().map(|it| authority_in(&it.der()));
+        let authorities = links.chain([anchor]).collect::<Option<_>>().ok_or(Distrust::Foreign)?;
+        self.check(Accepted { certificate, authorities })
     }
 
-    /// The cheap part of [`Self::judge`], for a certificate that has passed it before.
-    pub fn still_accepts(&self, certificate: &Certificate) -> Result<(), Distrust> {
-        let Certificate { identity, serial, authority, expires, .. } = certificate;
-        let is_revoked = [serial, authority].iter().any(|it| self.revoked.contains(it));
+    /// What is left of [`Self::judge`] once the signatures are known to be good.
+    pub(crate) fn check(&self, it: Accepted) -> Result<Accepted, Distrust> {
+        let is_revoked = it.serials().any(|it| self.revoked.contains(&it));
         if is_revoked {
-            Err(Distrust::Revoked(identity.clone()))
-        } else if *expires < steady_time() {
-            Err(Distrust::Expired(identity.clone()))
-        } else {
-            Ok(())
+            return Err(Distrust::Revoked(it.certificate.identity));
         }
+        it.check_expiry().map(|()| it)
     }
 
     /// Proves the present credential on a connection that was made with an earlier one.
@@ -94,7 +123,7 @@ impl Trust {
         &self,
         Renewal { chain, signature }: Renewal,
         binding: &[u8; 32],
-    ) -> Result<(Chain, Certificate), Distrust> {
+    ) -> Result<(Chain, Accepted), Distrust> {
         let chain: Chain = chain.into_iter().map(Into::into).collect();
         let certificate = self.judge(&chain)?;
         let signed = [RENEWAL, binding].concat();

@@ -19,7 +19,8 @@ fn a_start_goes_by_the_date_that_the_last_one_noted() {
 
     let keyring = Keyring::open(&file, dir.path()).unwrap();
     assert!(keyring.certificate().has_expired());
-    assert_eq!(keyring.trust().still_accepts(&keyring.certificate()), Ok(()));
+    let own = keyring.trust().renewal(&[0; 32]).unwrap();
+    assert_eq!(keyring.trust().judge_renewal(own, &[0; 32]).map(drop), Ok(()));
     let noted = fs::read_to_string(&note).unwrap();
     let days: Vec<u64> = noted.lines().map(|it| it.parse().unwrap()).collect();
     assert!(matches!(days[..], [trusted, doubted] if trusted == day && doubted >= day + 1000));

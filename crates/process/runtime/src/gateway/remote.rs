@@ -13,7 +13,7 @@ use holdfast_block::VolumeId;
 use holdfast_gateway::Asked;
 use holdfast_map::AttachmentId;
 use holdfast_nbd::server::{Event, Export, Exports, Limits, Session};
-use holdfast_trust::{Anonymous, Certificate, Distrust, Role, distrust_in};
+use holdfast_trust::{Anonymous, Certificate, Distrust, Presented, Role, distrust_in};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -49,7 +49,7 @@ pub(super) struct Caller {
     /// It has been offered a stand-in for that volume.
     pub has_left: bool,
     pub connection: Negotiated,
-    pub certificate: Option<Certificate>,
+    pub certificate: Option<Presented>,
 }
 
 struct Remote {
@@ -114,12 +114,13 @@ impl Remote {
         let accepted = acceptor.accept(stream).await;
         let mut stream = accepted.map_err(|error| distrust_in(&error).map_or(error, distrust))?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-        let client = Certificate::first_of(&chain).map_err(distrust)?;
+        let presented = Presented::new(&self.shared.keyring.trust(), chain).map_err(distrust)?;
+        let client = presented.certificate();
         if !matches!(client.identity.role, Role::NbdClient | Role::Backup | Role::Admin) {
-            return Err(distrust(Distrust::Misused(client.identity)));
+            return Err(distrust(Distrust::Misused(client.identity.clone())));
         }
 
-        visible.client = Some(&client);
+        visible.client = Some(client);
         let volume = visible.negotiate(&mut stream, &mut session).await;
         if visible.was_denied {
             let who = Culprit::Named(client.identity.to_string());
@@ -129,7 +130,7 @@ impl Remote {
         let (socket, tls) = stream.into_inner();
         let socket = TlsStream::new(mio::net::TcpStream::from_std(socket.into_std()?), tls.into());
         let connection = Negotiated::new(socket, session, asked);
-        Ok(Caller { volume, has_left, connection, certificate: Some(client) })
+        Ok(Caller { volume, has_left, connection, certificate: Some(presented) })
     }
 
     fn refuse(&self, from: SocketAddr, who: Culprit, why: &str) -> io::Error {

@@ -16,7 +16,7 @@ use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use holdfast_manager::api::{self, ErrorKind, VolumeInfo};
-use holdfast_trust::{Certificate, Distrust, Keyring, Role};
+use holdfast_trust::{Accepted, Distrust, Keyring, Role};
 use holdfast_wire::notice::{Culprit, Refusals};
 use tokio::sync::watch;
 
@@ -44,7 +44,7 @@ pub(super) struct Access {
 /// Handlers find it among the request's extensions.
 #[derive(Clone)]
 pub(super) struct Caller {
-    pub certificate: Certificate,
+    pub certificate: Accepted,
     /// It has only a token, which that certificate's holder asked for.
     has_token: bool,
 }

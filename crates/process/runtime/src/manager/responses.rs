@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use holdfast_manager::api::{self, ErrorKind, Request as Call};
-use holdfast_trust::{Certificate, Role};
+use holdfast_trust::{Accepted, Role};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
@@ -30,7 +30,7 @@ impl FromRequestParts<Sender> for Core {
     type Rejection = Response;
 
     async fn from_request_parts(parts: &mut Parts, sender: &Sender) -> Result<Self, Response> {
-        let certificate: &Certificate = parts.extensions.get().expect("the guard adds it");
+        let certificate: &Accepted = parts.extensions.get().expect("the guard adds it");
         let serials = [certificate.serial, certificate.authority];
         // One that names no project is confined to none.
         let is_confined = certificate.identity.role == Role::Project;

@@ -201,7 +201,7 @@ fn secured(
     let challenge = greetings.challenge(&secret.map_err(io::Error::other)?);
     let chain = tls.peer_certificates().unwrap_or_default().to_vec();
     let peer_trust = PeerTrust::new(trust, chain, challenge.bindings())?;
-    let identity = &peer_trust.certificate.identity;
+    let identity = &peer_trust.presented.certificate().identity;
     if !identity.speaks_for(challenge.claimed()) {
         return Err(Distrust::Misused(identity.clone()).into());
     }

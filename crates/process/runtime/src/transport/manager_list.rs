@@ -37,6 +37,6 @@ impl Transport {
     /// What a manager's peers have said of theirs.
     pub fn machines(&self) -> impl Iterator<Item = (&Certificate, Machine)> {
         let peers = self.connections.values().map(|it| &it.peer_trust);
-        peers.filter_map(|it| Some((&it.certificate, it.machine?)))
+        peers.filter_map(|it| Some((&**it.presented.certificate(), it.machine?)))
     }
 }

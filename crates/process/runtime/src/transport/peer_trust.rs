@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ManagerId};
-use holdfast_trust::{Certificate, Chain, Distrust, Trust};
+use holdfast_trust::{Certificate, Chain, Distrust, Presented, Trust};
 use holdfast_wire::handshake::Bindings;
 use holdfast_wire::notice::{Machine, Notice, Refusal, Renewal};
 use holdfast_wire::{Message, Outgoing};
@@ -23,11 +23,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(1);
 const RENEWALS_APART: Duration = Duration::from_millis(100);
 
 pub(super) struct PeerTrust {
-    pub certificate: Certificate,
-    chain: Chain,
+    pub presented: Presented,
     bindings: Bindings,
-    /// As it was when the peer was last judged, and last shown our credential.
-    judged_by: Arc<Trust>,
+    /// As it was when the peer was last shown our credential.
+    shown: Arc<Trust>,
     /// How many revocations the peer has been sent.
     told: usize,
     renewed_at: Time,
@@ -38,13 +37,10 @@ pub(super) struct PeerTrust {
 
 impl PeerTrust {
     pub fn new(trust: &Arc<Trust>, chain: Chain, bindings: Bindings) -> Result<Self, Distrust> {
-        let certificate = Certificate::first_of(&chain)?;
-        let judged_by = trust.clone();
         Ok(Self {
-            certificate,
-            chain,
+            presented: Presented::new(trust, chain)?,
             bindings,
-            judged_by,
+            shown: trust.clone(),
             told: 0,
             renewed_at: Time(0),
             machine: None,
@@ -52,15 +48,12 @@ impl PeerTrust {
         })
     }
 
-    fn renew(&mut self, trust: &Trust, renewal: Renewal) -> Result<(), Distrust> {
+    fn renew(&mut self, trust: &Arc<Trust>, renewal: Renewal) -> Result<(), Distrust> {
         if now() - self.renewed_at < RENEWALS_APART {
             return Ok(());
         }
-        let (chain, certificate) = trust.judge_renewal(renewal, &self.bindings.receiving)?;
-        if certificate.identity != self.certificate.identity {
-            return Err(Distrust::Misused(self.certificate.identity.clone()));
-        }
-        (self.chain, self.certificate, self.renewed_at) = (chain, certificate, now());
+        self.presented.renew(trust, renewal, &self.bindings.receiving)?;
+        self.renewed_at = now();
         Ok(())
     }
 }
@@ -68,7 +61,7 @@ impl PeerTrust {
 impl Transport {
     /// Of the peers that are connected.
     pub fn certificates(&self) -> impl Iterator<Item = (Endpoint, &Certificate)> {
-        self.connections.values().map(|it| (it.peer, &it.peer_trust.certificate))
+        self.connections.values().map(|it| (it.peer, &**it.peer_trust.presented.certificate()))
     }
 
     /// Called in every turn, so it must be cheap.
@@ -94,10 +87,8 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         let (trust, peer) = (self.keyring.trust(), connection.peer);
         let peer_trust = &mut connection.peer_trust;
-        let before = std::mem::replace(&mut peer_trust.judged_by, trust.clone());
-        if !Arc::ptr_eq(&before, &trust)
-            && let Err(why) = trust.judge(&peer_trust.chain)
-        {
+        let before = std::mem::replace(&mut peer_trust.shown, trust.clone());
+        if let Err(why) = peer_trust.presented.review(&trust) {
             return self.expel(peer, why);
         }
         let is_renewed = before.own.certificate != trust.own.certificate;
@@ -116,8 +107,9 @@ impl Transport {
     }
 
     pub(super) fn expel_expired(&mut self) {
-        let trust = self.keyring.trust();
-        let verdicts = self.certificates().map(|(peer, it)| (peer, trust.still_accepts(it)));
+        let connections = self.connections.values();
+        let verdicts =
+            connections.map(|it| (it.peer, it.peer_trust.presented.certificate().check_expiry()));
         let refused: Vec<_> = verdicts.filter_map(|(peer, it)| Some((peer, it.err()?))).collect();
         refused.into_iter().for_each(|(peer, why)| self.expel(peer, why));
     }

@@ -5,12 +5,12 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use holdfast_block::{BLOCK_BYTES, Epoch, Extent, GroupId, ObjectKey, Payload};
 use holdfast_drive::Kind;
 use holdfast_offline::Running;
-use holdfast_store::{Change, Entry};
+use holdfast_store::{Change, Entry, Mark};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -31,10 +31,15 @@ impl Shell {
         self.dir.path().join("d")
     }
 
-    fn run(&self, arguments: &str) -> Output {
+    fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_holdfast"));
         command.current_dir(&self.dir).env("HOLDFAST_CLUSTER", "cluster.toml");
-        command.args(arguments.split(' ')).output().unwrap()
+        command.args(arguments.split(' '));
+        command
+    }
+
+    fn run(&self, arguments: &str) -> Output {
+        self.command(arguments).output().unwrap()
     }
 
     fn json(&self, arguments: &str) -> Value {
@@ -185,4 +190,46 @@ fn a_pull_test_spares_data_and_notices_a_lost_write() {
     let said = sh("$0 drive pull-test check d <receipts").stderr;
     assert!(String::from_utf8_lossy(&said).contains("has lost 1 of"));
     shell.refuses("drive format d", "--force");
+}
+
+#[test]
+fn no_command_touches_a_file_beside_its_drive() {
+    let shell = Shell::new();
+    let neighbours = ["d.partial", "d.cache"].map(|name| shell.dir.path().join(name));
+    neighbours.iter().for_each(|it| fs::write(it, "somebody's data").unwrap());
+    shell.json("drive format d --size 8M");
+    shell.json("drive power-cut d");
+    for neighbour in neighbours {
+        assert_eq!(fs::read_to_string(neighbour).unwrap(), "somebody's data");
+    }
+}
+
+/// The test stands in for a server on another machine, which marks the drive as its own again.
+#[test]
+fn no_command_writes_to_a_store_before_it_has_tripped_the_alarm() {
+    let held = Mark { is_claim: false, place: 1, address: 1 }.write();
+    let holdfast_drive::Operation::Write { block, buffer: held, .. } = held else { unreachable!() };
+    let at = block * BLOCK_BYTES as u64;
+    for command in ["adopt d --newest", "format d --force", "pull-test write d --force"] {
+        let shell = Shell::new();
+        shell.json("drive format d --size 8M");
+        shell.overwrite(at, &held);
+        let (before, file) =
+            (fs::read(shell.drive()).unwrap(), fs::File::open(shell.drive()).unwrap());
+        let mut child = shell.command(&format!("drive {command}"));
+        let mut child = child.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        // A pull test goes on for as long as somebody takes its receipts.
+        drop(child.stdout.take());
+        let mut found = [0; BLOCK_BYTES];
+        while child.try_wait().unwrap().is_none() {
+            file.read_exact_at(&mut found, at).unwrap();
+            if Mark::decode(&found).is_some_and(|it| it.is_claim) {
+                shell.overwrite(at, &held);
+            }
+            std::thread::sleep(Mark::READ_EVERY / 20);
+        }
+        let said = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+        assert!(said.contains("another machine is using"), "{command}: {said}");
+        assert!(fs::read(shell.drive()).unwrap() == before, "{command} changed the drive");
+    }
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::BLOCK_BYTES;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use tempfile::NamedTempFile;
 
 use crate::Buffer;
 
@@ -129,27 +130,23 @@ pub(crate) fn create(path: &Path, bytes: u64, sparse: bool) -> Result<(), Access
     if path.symlink_metadata().is_ok() {
         return Err(AccessError::Exists { path: path.into() });
     }
-    let partial = beside(path, ".partial");
     let directory = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(".".as_ref());
-    let made = fill(&partial, bytes / BLOCK_BYTES as u64, sparse)
-        .and_then(|()| fs::rename(&partial, path))
-        .and_then(|()| File::open(directory)?.sync_all());
-    if made.is_err() {
-        // Most likely the file system is full, so give the space back.
-        let _ = fs::remove_file(&partial);
-    }
-    made.map_err(AccessError::during("create", path))
+    let make = || {
+        let partial = NamedTempFile::with_prefix_in("holdfast-partial-drive-", directory)?;
+        fill(partial.as_file(), bytes / BLOCK_BYTES as u64, sparse)?;
+        partial.persist_noclobber(path)?;
+        File::open(directory)?.sync_all()
+    };
+    make().map_err(AccessError::during("create", path))
 }
 
 /// Really writes the zeros. In space that was only reserved, the first write to each block would
 /// make the next barrier wait for the file system's own journal too.
-fn fill(path: &Path, blocks: u64, sparse: bool) -> io::Result<()> {
-    let mut options = File::options();
-    let file = options.read(true).write(true).create(true).truncate(true).mode(0o600).open(path)?;
+fn fill(file: &File, blocks: u64, sparse: bool) -> io::Result<()> {
     let bytes = blocks * BLOCK_BYTES as u64;
     file.set_len(bytes)?;
     if !sparse {
-        bypass_page_cache(&file)?;
+        bypass_page_cache(file)?;
         let zeros = Buffer::zeroed(PREWRITE_BLOCKS);
         for offset in (0..bytes).step_by(zeros.len()) {
             let length = (bytes - offset).min(zeros.len() as u64) as usize;

@@ -204,14 +204,8 @@ fn adopt(
     cluster: &ClusterFile,
     as_json: bool,
 ) -> Result<()> {
-    let adopt = |path: &Path| {
-        let mut drive = open(path)?;
-        let was = holdfast_offline::adopt(&mut *drive, cluster.id, owner)?;
-        if is_newest {
-            holdfast_offline::declare_newest(&mut *drive)?;
-        }
-        Ok(was)
-    };
+    let adopt =
+        |path: &Path| Ok(holdfast_offline::adopt(&mut *open(path)?, cluster.id, owner, is_newest)?);
     let outcomes: Vec<Result<_>> = std::thread::scope(|scope| {
         let threads = Vec::from_iter(paths.iter().map(|path| scope.spawn(|| adopt(path))));
         threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()

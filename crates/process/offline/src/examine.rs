@@ -12,6 +12,7 @@ use holdfast_store::{
 };
 use serde::Serialize;
 
+use crate::claim::claim;
 use crate::untouched::Untouched;
 use crate::{Error, Running, blank};
 
@@ -54,6 +55,7 @@ pub fn format(
 ) -> Result<Summary, Error> {
     if force {
         let format = new_format(drive, identity, owner)?;
+        claim(drive)?;
         blocking::run(drive, &mut Time(0), format)?;
         return inspect(drive);
     }

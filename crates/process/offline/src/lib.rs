@@ -1,16 +1,17 @@
 //! What `holdfast drive` does: one store, on one thread, with no server around it.
 //!
-//! Invariant: only [`format`], [`adopt`], [`declare_newest`], [`bench`] and [`pull_test`] write to a drive. Looking never changes it.
+//! Invariant: only [`format`], [`adopt`], [`bench`] and [`pull_test`] write to a drive. Looking never changes it.
 
 mod adopt;
 pub mod bench;
 mod blank;
+mod claim;
 mod examine;
 pub mod pull_test;
 mod running;
 mod untouched;
 
-pub use adopt::{adopt, declare_newest};
+pub use adopt::adopt;
 pub use examine::{GroupSummary, Summary, check, format, format_if_blank, identify, inspect};
 use holdfast_store::{Failure, OpenError, Refusal};
 pub use running::Running;

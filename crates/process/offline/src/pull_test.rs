@@ -13,6 +13,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
 
 use crate::Error;
+use crate::claim::claim;
 use crate::examine::ensure_blank;
 
 /// At the start of the drive, so that no server takes it for blank.
@@ -57,7 +58,9 @@ impl<'a> Writer<'a> {
     ) -> Result<Self, Error> {
         ring(drive)?;
         let mut now = Time(0);
-        if !force && !read(drive, &mut now, 0)?.starts_with(LABEL) {
+        if force {
+            claim(drive)?;
+        } else if !read(drive, &mut now, 0)?.starts_with(LABEL) {
             ensure_blank(drive)?;
         }
         let mut buffer = Buffer::zeroed(1);

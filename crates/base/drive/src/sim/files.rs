@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use holdfast_block::BLOCK_BYTES;
 use rustc_hash::FxHashSet;
@@ -56,26 +56,41 @@ pub(super) struct Files {
     next: u64,
 }
 
+fn log_of(path: &Path) -> PathBuf {
+    access::beside(path, ".cache")
+}
+
 impl Files {
     pub fn open(path: &Path) -> Result<Self, AccessError> {
-        let drive = access::lock(path)?;
-        let log_path = access::beside(path, ".cache");
-        let failed = AccessError::during("use", &log_path);
-        let mut options = File::options();
-        let log = options
-            .read(true)
-            .write(true)
-            .create(true)
-            .mode(0o600)
-            .open(&log_path)
-            .map_err(&failed)?;
-        let mut files = Self { drive, log, flushed: 0, next: 0 };
-        files.resume().map_err(&failed)?;
-        if files.next == files.flushed || !files.log_describes_drive().map_err(&failed)? {
-            files.log.set_len(0).map_err(&failed)?;
+        let (mut files, has_cache) = Self::open_as_found(access::lock(path)?, path)?;
+        if !has_cache {
+            files.log.set_len(0).map_err(AccessError::during("use", &log_of(path)))?;
             (files.flushed, files.next) = (0, 0);
         }
         Ok(files)
+    }
+
+    /// `None` if nothing is in its cache. It may then be no simulated drive, so nothing beside it is touched.
+    pub fn open_if_cached(path: &Path) -> Result<Option<Self>, AccessError> {
+        let drive = access::lock(path)?;
+        if !log_of(path).exists() {
+            return Ok(None);
+        }
+        let (files, has_cache) = Self::open_as_found(drive, path)?;
+        Ok(has_cache.then_some(files))
+    }
+
+    /// Also says whether the log has volatile writes of this drive.
+    fn open_as_found(drive: Locked, path: &Path) -> Result<(Self, bool), AccessError> {
+        let log_path = log_of(path);
+        let failed = AccessError::during("use", &log_path);
+        let mut options = File::options();
+        let log = options.read(true).write(true).create(true).mode(0o600).open(&log_path);
+        let mut files = Self { drive, log: log.map_err(&failed)?, flushed: 0, next: 0 };
+        files.resume().map_err(&failed)?;
+        let has_cache =
+            files.next != files.flushed && files.log_describes_drive().map_err(&failed)?;
+        Ok((files, has_cache))
     }
 
     fn resume(&mut self) -> io::Result<()> {

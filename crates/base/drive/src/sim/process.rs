@@ -29,7 +29,8 @@ const COUNTERS_SUFFIX: &str = ".counters";
 /// Keeps, drops or tears each volatile write of a drive whose process has just been killed, and
 /// may leave its blocks unreadable.
 pub fn power_cut(path: &Path, seed: u64) -> Result<CutReport, AccessError> {
-    let mut drive = SimDrive::over(Files::open(path)?, SimConfig { seed, ..SimConfig::default() });
+    let Some(files) = Files::open_if_cached(path)? else { return Ok(CutReport::default()) };
+    let mut drive = SimDrive::over(files, SimConfig { seed, ..SimConfig::default() });
     drive.cut_power().map_err(AccessError::during("cut the power of", path))
 }
 

@@ -73,7 +73,7 @@ pub struct GroupRecord {
     /// for good. Managers clear this once the group serves.
     pub tail_given_up_on: Since<2, BTreeSet<DriveId>>,
     /// Every copy that the group has left behind is gone for good, so layer merges need not wait for
-    /// the witnesses to go. It is cleared when another copy is dropped.
+    /// it. A proposal clears this if it drops another copy, or names no witness.
     pub has_no_old_copy: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
@@ -226,9 +226,20 @@ impl GroupRecord {
         self.members.len() > COPIES && self.member(drive).is_some_and(has_own_rack)
     }
 
-    /// A merge removes objects without a trace, so an old copy could not learn of it from a witness.
+    /// Whether a drive that is not counted may hold the third copy of a saved block.
+    pub fn relies_on_uncounted(&self) -> bool {
+        let has_saved = |drive| {
+            self.member(drive).is_some_and(|it| it.was_counted)
+                || self.terms().any(|term| term.drive == drive)
+        };
+        let is_any_out = || self.drives().any(|drive| !self.counts(drive) && has_saved(drive));
+        !self.witnesses.is_empty() || (self.counted().count() < COPIES && is_any_out())
+    }
+
+    /// A merge is as good as an erasure of such a drive. It gives blocks versions that the drive cannot prove, and
+    /// removes objects without a trace, so that an old copy could not learn of it from a witness.
     pub fn may_merge(&self) -> bool {
-        self.witnesses.is_empty() || self.has_no_old_copy
+        !self.relies_on_uncounted() || self.has_no_old_copy
     }
 
     /// Whether some copy that is not counted may have a block which the counted ones have lost. Its marker

@@ -97,9 +97,11 @@ pub struct Status {
 }
 
 impl Status {
-    /// The drives that hold copies and have not finished this round of scrubbing.
+    /// The drives that are in use and have not finished this round of scrubbing.
     pub fn unscrubbed(&self, round: u64) -> impl Iterator<Item = &DriveStatus> {
-        self.drives.iter().filter(move |drive| drive.groups > 0 && drive.scrubbed_round < round)
+        self.drives
+            .iter()
+            .filter(move |drive| (drive.in_use || drive.groups > 0) && drive.scrubbed_round < round)
     }
 }
 
@@ -186,6 +188,9 @@ pub struct DriveStatus {
     /// The groups that list it.
     pub groups: usize,
     pub leading: usize,
+    /// It has a copy of some group, or writes that it took as a witness and that a group still needs.
+    #[serde(default)]
+    pub in_use: bool,
     pub scrubbed_round: u64,
     pub counters: DriveCounters,
 }

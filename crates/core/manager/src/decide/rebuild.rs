@@ -197,10 +197,14 @@ fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord, next: &[Mem
             && !loss::restart_may_cure(view, drive)
             && (group.has_no_old_copy || !next.iter().any(is_being_filled))
     };
+    // Without a witness it is the only third copy, and it cannot catch up until a merge has made room.
+    let awaits_room = |drive| {
+        group.witnesses.is_empty() && view.is_up(drive) && view.headroom(drive) != Headroom::Enough
+    };
     let mut old = group.members.iter().filter(|it| it.was_counted && it.counted_since.is_none());
     let is_owed = || view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some());
-    !group.witnesses.is_empty()
-        && old.all(|member| is_gone(member.drive) || seems_gone(member.drive))
+    group.relies_on_uncounted()
+        && old.all(|it| is_gone(it.drive) || seems_gone(it.drive) || awaits_room(it.drive))
         && (group.has_no_old_copy || is_owed())
 }
 

@@ -10,7 +10,7 @@ use holdfast_wire::control::{DriveReport, DriveState};
 use super::some;
 use crate::Config;
 use crate::api::{DriveCondition, DriveStatus, Duty, PlaceKind, Status};
-use crate::decide::spellings;
+use crate::decide::{erasure, spellings};
 use crate::fleet::View;
 use crate::twins::Found;
 
@@ -30,6 +30,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
             duty: view.map.duty(id),
             groups: view.map.load(id),
             leading: view.map.groups_on(id).filter(leads).count(),
+            in_use: erasure::is_in_use(view, id),
             ..row(Some(id), &record.server, &record.slot, view.condition(id), bay)
         });
     }
@@ -163,6 +164,7 @@ fn row(
         full: bay.is_some_and(|bay| bay.full),
         groups: 0,
         leading: 0,
+        in_use: false,
         scrubbed_round: bay.map_or(0, |bay| bay.scrubbed_round),
         counters: bay.map(|bay| bay.counters).unwrap_or_default(),
     }

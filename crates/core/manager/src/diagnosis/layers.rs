@@ -18,7 +18,7 @@ enum Cause {
     Detached,
     Gateway,
     NotServing,
-    Witness,
+    CopyIsOut,
     DamagedBlock,
     FailedRead,
     Room,
@@ -67,9 +67,10 @@ pub fn examine(view: View, status: &mut Status) {
                 format!("while {groups} cannot serve"),
                 "It goes on by itself when that is mended.",
             ),
-            Cause::Witness => (
-                format!("while a witness stands in for a copy of {groups}"),
-                "It goes on once that copy has returned, or has been rebuilt.",
+            Cause::CopyIsOut => (
+                format!("while a copy of {groups} is out"),
+                "It goes on once that copy has returned, or has been rebuilt. If its drive is gone \
+                 for good, `holdfast drain` it.",
             ),
             Cause::DamagedBlock => (
                 format!("at a damaged block in {groups}, which a drive that is away may have"),
@@ -125,7 +126,7 @@ fn of_merging(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     };
     let groups = &merging.groups;
     blame(view, groups, Cause::NotServing, is_not_serving)
-        .or_else(|| blame(view, groups, Cause::Witness, |_, it| !it.witnesses.is_empty()))
+        .or_else(|| blame(view, groups, Cause::CopyIsOut, |_, it| !it.may_merge()))
         .or_else(|| blame(view, groups, Cause::DamagedBlock, awaits_a_drive))
         .or_else(|| blame(view, groups, Cause::FailedRead, awaits_a_read))
         .or_else(|| blame(view, groups, Cause::Room, is_full))

@@ -61,7 +61,9 @@ impl Manager {
         for news in self.fleet.sightings.hear(now, &report) {
             self.send(Endpoint::Shard(shard), Message::FromManager(news));
         }
+        let unsettled = self.unsettled_copies(&report);
         self.fleet.hear_shard(now, shard, report);
+        unsettled.into_iter().for_each(|(drive, group)| self.order_verification(now, drive, group));
         self.date_reports(now, shard);
     }
 
@@ -88,9 +90,6 @@ impl Manager {
             if summary.freshness.0 < known {
                 self.begin(now, Job::Doubt(Evidence::Config(copy.group, known)));
                 continue;
-            }
-            if !summary.is_regular || erasure::as_let_go(copy).is_some() {
-                self.order_verification(now, drive, copy);
             }
             let is_moving =
                 || self.map.groups[&copy.group].moving.is_some_and(|it| it.from == drive);
@@ -130,9 +129,22 @@ impl Manager {
         }
     }
 
-    fn order_verification(&mut self, now: Time, drive: DriveId, copy: &CopyReport) {
-        if let Some(group) = self.map.groups.get(&copy.group)
-            && erasure::awaits_verification(self.view(now), group, drive, copy)
+    /// Those that are surplus, or whose groups may have one that is.
+    fn unsettled_copies(&self, report: &Report) -> Vec<(DriveId, GroupId)> {
+        let bays = report.drives.iter().filter(|_| self.session.has_map());
+        (bays.flat_map(|bay| bay.copies.iter().filter_map(|copy| Some((bay.drive?, copy)))))
+            .filter(|(_, it)| {
+                !self.map.summary(it.group).is_regular || erasure::as_let_go(it).is_some()
+            })
+            .map(|(drive, copy)| (drive, copy.group))
+            .collect()
+    }
+
+    /// Any copy's report may be the last that a surplus one was waiting for.
+    fn order_verification(&mut self, now: Time, reporter: DriveId, group: GroupId) {
+        if let Some(group) = self.map.groups.get(&group)
+            && (group.members.iter().map(|it| it.drive).chain([reporter]))
+                .any(|drive| erasure::awaits_verification(self.view(now), group, drive))
             && let Some(primary) = self.map.drives.get(&group.primary)
         {
             let pending = self.orders.entry(primary.shard).or_default();

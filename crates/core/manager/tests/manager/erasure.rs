@@ -3,7 +3,7 @@
 use holdfast_block::{DriveId, Epoch, GroupId, Version};
 use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request, Response};
 use holdfast_map::{Endpoint, Overruled, Proposal};
-use holdfast_wire::control::{CopyState, DriveState, Loss};
+use holdfast_wire::control::{CopyState, DriveState, Headroom, Loss};
 
 use crate::server::{Bay, proposing};
 use crate::snapshots::{delete, run, take};
@@ -380,27 +380,32 @@ fn a_copy_that_was_unlisted_as_dark_is_not_released_with_that_change() {
 }
 
 #[test]
-fn a_move_needs_no_other_reading_unless_it_goes_back_to_an_old_copy() {
+fn the_source_of_a_move_stays_until_another_copy_has_been_read_in_full() {
     let mut world = World::healthy(4, 8, 1);
     world.script.slow_verification = true;
-    let (drive, load) = (world.servers[0].bays[0].drive, World::load);
-    let place = Place { kind: PlaceKind::Server, name: "server0".to_owned() };
+    let drive = world.servers[0].bays[0].drive;
+    let (load, place) =
+        (world.load(drive), Place { kind: PlaceKind::Drive, name: drive.to_string() });
     world.call(0, Request::Drain { place }).unwrap();
     world.run(60);
-    assert_eq!(load(&world, drive), 0);
-
-    let (mut world, drive, _) = let_go_while_dark();
-    (world.servers[0].up, world.script.slow_verification) = (true, true);
-    world.call(0, Request::PauseBalancer { paused: false }).unwrap();
-    world.run(60);
-    let moves_back = |world: &World| {
-        let groups = world.groups().into_iter().filter(|it| it.let_go.contains(&drive));
-        groups.filter(|it| it.counts(drive) && it.counted().count() == 4).count()
-    };
-    assert!(moves_back(&world) > 0);
+    assert_eq!(world.load(drive), load);
     world.script.slow_verification = false;
     world.run(60);
-    assert_eq!(moves_back(&world), 0);
+    assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn a_drain_waits_until_a_copy_that_was_let_go_has_been_released() {
+    let (mut world, drive, _) = let_go_while_dark();
+    let place = Place { kind: PlaceKind::Drive, name: drive.to_string() };
+    world.call(0, Request::Drain { place: place.clone() }).unwrap();
+    (world.servers[0].up, world.script.slow_verification) = (true, true);
+    world.run(20);
+    assert_eq!(world.status(0).drains[0].copies_left, 1);
+    world.call(0, Request::Remove { place, give_up_blocks: false }).unwrap_err();
+    world.script.slow_verification = false;
+    world.run(5);
+    assert_eq!(world.status(0).drains[0].copies_left, 0);
 }
 
 #[test]
@@ -601,4 +606,83 @@ fn a_drive_whose_reads_fail_is_given_up_by_its_removal_and_not_by_a_drain() {
     give_up(&mut world, place);
     world.run(20);
     assert_eq!(world.load(drive), 0);
+}
+
+/// The group goes on with its first two copies, and these witnesses.
+fn go_on_with_two(world: &mut World, id: GroupId, witnesses: Vec<DriveId>) {
+    let group = world.groups().remove(id.0 as usize);
+    let (config, primary, counted) =
+        (group.config, group.primary, group.counted().take(2).collect());
+    let proposal = Proposal { group: id, config, primary, counted, witnesses, close_vote: true };
+    let shard = world.servers.iter().find(|it| it.bays[0].drive == primary).unwrap().id;
+    world.script.slow_catch_up = true;
+    world.tell(0, Endpoint::Shard(shard), proposing(vec![proposal]));
+    world.run(2);
+}
+
+/// A fourth server is the first group's witness, and a member of none.
+fn with_a_pure_witness() -> (World, DriveId) {
+    let mut world = World::healthy(4, 4, 1);
+    let witness = world.servers[3].bays[0].drive;
+    let place = Place { kind: PlaceKind::Drive, name: witness.to_string() };
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    world.call(0, Request::Drain { place: place.clone() }).unwrap();
+    world.run(120);
+    world.call(0, Request::Undrain { place }).unwrap();
+    world.run(10);
+    go_on_with_two(&mut world, GroupId(0), vec![witness]);
+    assert!(world.groups()[0].is_witness(witness));
+    assert_eq!(world.load(witness), 0);
+    (world, witness)
+}
+
+#[test]
+fn a_former_witness_is_not_removed_while_it_has_the_third_copy_of_saved_writes() {
+    for is_missed in [false, true] {
+        let (mut world, witness) = with_a_pure_witness();
+        go_on_with_two(&mut world, GroupId(0), Vec::new());
+        let place = Place { kind: PlaceKind::Drive, name: witness.to_string() };
+        let remove = || Request::Remove { place: place.clone(), give_up_blocks: false };
+        world.call(0, Request::Drain { place: place.clone() }).unwrap();
+        world.run(30);
+        assert_eq!(world.status(0).drains[0].copies_left, 1);
+        world.call(0, remove()).unwrap_err();
+        if is_missed {
+            (world.servers[3].up, world.script.needs) = (false, vec![witness]);
+            world.run(10);
+            give_up(&mut world, place);
+        } else {
+            world.script.slow_catch_up = false;
+            world.run(10);
+            world.call(0, remove()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_scrub_waits_for_a_drive_that_is_only_a_witness() {
+    let (mut world, _) = with_a_pure_witness();
+    assert_eq!(world.status(0).unscrubbed(1).count(), 4);
+    world.script.slow_catch_up = false;
+    world.run(10);
+    assert_eq!(world.status(0).unscrubbed(1).count(), 3);
+}
+
+#[test]
+fn merges_wait_for_an_old_copy_without_a_witness_unless_it_needs_their_room() {
+    let mut world = World::healthy(3, 3, 1);
+    let id = world.volume(0, create("db", 1 << 30, 1)).groups[0];
+    world.script.merges_wait = true;
+    run(&mut world, [take("db@a"), take("db@b"), delete("db@a")]);
+    go_on_with_two(&mut world, id, Vec::new());
+    let record = |world: &World| world.groups().remove(id.0 as usize);
+    world.run(20);
+    assert!(!record(&world).may_merge());
+    assert_says(&world.status(0), "is out");
+
+    let old = record(&world).members[2].drive;
+    let server = world.servers.iter_mut().find(|it| it.bays[0].drive == old).unwrap();
+    server.bays[0].headroom = Headroom::Low;
+    world.run(5);
+    assert!(record(&world).may_merge());
 }

@@ -110,7 +110,7 @@ fn all_in(map: &Mirror, scope: &Scope, holds: impl Fn(DriveId) -> bool) -> bool 
 
 fn of_scrub(view: View, round: u64) -> Progress {
     let is_behind = |&&drive: &&DriveId| {
-        view.map.load(drive) > 0 && view.bay(drive).map_or(0, |it| it.scrubbed_round) < round
+        view.bay(drive).map_or(0, |it| it.scrubbed_round) < round && erasure::is_in_use(view, drive)
     };
     match view.map.drives.keys().filter(is_behind).count() {
         _ if round > view.map.scrub_round => Progress::Ended { is_done: false },

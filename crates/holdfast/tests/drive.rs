@@ -59,15 +59,23 @@ impl Shell {
 
     /// Leaves one block durable in the journal, as a crash would.
     fn write_a_block(&self) {
+        self.write_blocks(1);
+    }
+
+    /// Each is a commit of its own.
+    fn write_blocks(&self, count: u16) {
         let mut drive = holdfast_drive::open(&self.drive(), Kind::File).unwrap();
         let mut running = Running::open(&mut *drive, Default::default()).unwrap();
-        let extent = Extent { object: ObjectKey::default(), first: 3, count: 1 };
-        let bytes = vec![FILLER; BLOCK_BYTES].into();
-        let payload = Payload::checksummed(&running.store.identity().key, extent, bytes);
-        let change = Change::Write { extent, version: Epoch::ZERO.at(1), payload };
-        let ticket = running.store.submit(Entry { group: GroupId(5), change, head: None }).unwrap();
-        while !running.store.durable().covers(ticket) {
-            running.turn(None).unwrap();
+        for first in 3..3 + count {
+            let extent = Extent { object: ObjectKey::default(), first, count: 1 };
+            let bytes = vec![FILLER; BLOCK_BYTES].into();
+            let payload = Payload::checksummed(&running.store.identity().key, extent, bytes);
+            let change = Change::Write { extent, version: Epoch::ZERO.at(1), payload };
+            let ticket =
+                running.store.submit(Entry { group: GroupId(5), change, head: None }).unwrap();
+            while !running.store.durable().covers(ticket) {
+                running.turn(None).unwrap();
+            }
         }
     }
 
@@ -180,6 +188,11 @@ fn a_pull_test_spares_data_and_notices_a_lost_write() {
     sh("$0 drive pull-test write d --force | head -n 20 >receipts");
     assert!(sh("$0 drive pull-test check d <receipts").status.success());
     assert!(!sh("$0 drive pull-test check d </dev/null").status.success());
+    let checked = |input: &str| sh(&format!("{input} | $0 drive pull-test check d")).stderr;
+    assert_eq!(
+        checked(r"(head -n 1 receipts; printf '\377'; cat receipts)"),
+        checked("cat receipts")
+    );
     let first_write = BLOCK_BYTES as u64;
     fs::File::options()
         .write(true)
@@ -231,5 +244,28 @@ fn no_command_writes_to_a_store_before_it_has_tripped_the_alarm() {
         let said = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
         assert!(said.contains("another machine is using"), "{command}: {said}");
         assert!(fs::read(shell.drive()).unwrap() == before, "{command} changed the drive");
+    }
+}
+
+#[test]
+fn check_fails_for_damage_that_a_recovery_would_mend() {
+    let shell = Shell::new();
+    let layout = shell.json("drive format d --size 8M")["layout"].take();
+    let at = |region: &str, end: &str| layout[region][end].as_u64().unwrap();
+    shell.write_a_block();
+    shell.tidy();
+    let tidied = fs::read(shell.drive()).unwrap();
+    shell.write_blocks(2);
+    let image = fs::read(shell.drive()).unwrap();
+    shell.json("drive check d");
+
+    let block = |image: &[u8], n: u64| image[n as usize * BLOCK_BYTES..][..BLOCK_BYTES].to_vec();
+    let record =
+        (at("journal", "start")..).find(|&n| block(&image, n) != block(&tidied, n)).unwrap();
+    let back = layout["blocks"].as_u64().unwrap() - 2;
+    for damaged in [back..back + 2, at("data", "end")..back, record..record + 1] {
+        fs::write(shell.drive(), &image).unwrap();
+        damaged.for_each(|n| shell.overwrite(n * BLOCK_BYTES as u64, &[1; BLOCK_BYTES]));
+        shell.refuses("drive check d", "the drive has damage");
     }
 }

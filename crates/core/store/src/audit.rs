@@ -1,7 +1,7 @@
 //! Checks both copies of each page and node, the bitmap and the saved sums against the tree, and
 //! optionally all data against its checksums.
 //!
-//! Invariant: an audit runs only while the overlays are empty and no checkpoint can start. It reads
+//! Invariant: an audit runs only while no checkpoint can start, and its sums count only if the overlays are empty. It reads
 //! nodes from the drive, never from the cache, and changes nothing.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +14,8 @@ use crate::disk::entry::{ALL_KEYS, Entry, Key, ObjectId, Prefix};
 use crate::disk::node::{Child, Node, Totals, keys_of_child};
 use crate::disk::rows::{Row, Usage};
 use crate::disk::slot::{Marker, Value};
-use crate::io::{Expect, Fetched, Fetcher, Finished, Purpose, Want};
+use crate::io::{Fetched, Fetcher, Finished, Purpose, Want};
+use crate::roots::want_page;
 use crate::space::Blocks;
 use crate::store::State;
 use crate::tree::entries;
@@ -124,12 +125,7 @@ impl Auditor {
     fn check_some_pages(&mut self, state: &mut State) {
         let mut wants = Vec::new();
         for page in self.unchecked_pages.by_ref().take(PAGES_PER_JOB) {
-            let saved = state.pages.get(page);
-            let Some(side) = saved.side() else { continue };
-            wants.extend((0..2).map(|copy| Want {
-                address: state.superblock.layout.page_address(copy, side, page),
-                expect: Expect::Page(saved),
-            }));
+            wants.extend((0..2).filter_map(|copy| want_page(state, page, copy)));
         }
         wants.sort_unstable_by_key(|want| want.address);
         self.fetch(state, Job::Pages, wants);

@@ -4,6 +4,9 @@
 //! without knowing whose they are. Checkpoints then sweep the index and forward each address that
 //! they find in those segments, and when the sweep ends the segments are free.
 //!
+//! Only the index has those blocks' checksums. So a segment is read again while it is copied, and the copies
+//! are used only if both readings agree. Lasting damage moves with its block, and is found as it would have been.
+//!
 //! Invariant: compaction changes an address in the index and never a version, and it leaves the
 //! overlays alone, so it cannot replace newer data. It journals nothing: a crash forgets the round,
 //! and each block is then wherever the last checkpoint's index says.
@@ -54,7 +57,7 @@ struct Victim {
     /// Where the copies are, in the order of `copied`.
     copies: SmallVec<[Blocks; 2]>,
     requests_in_flight: usize,
-    /// It could not be read, so its blocks stay where they are.
+    /// It could not be read twice alike, so its blocks stay where they are.
     failed: bool,
 }
 
@@ -65,6 +68,11 @@ impl Victim {
         let targets = self.copies.iter().flat_map(|copies| copies.addresses());
         let blocks: Vec<_> = targets.zip(sources.map(|n| segment.block(n as usize))).collect();
         runs(&blocks).collect()
+    }
+
+    fn is_alike_in(&self, one: &Buffer, other: &Buffer) -> bool {
+        let mut copied = Blocks { segment: 0, mask: self.copied }.addresses();
+        copied.all(|n| one.block(n as usize) == other.block(n as usize))
     }
 
     /// Hands over the copy of `block`, once.
@@ -86,6 +94,8 @@ pub struct Compactor {
     /// The last victim's writes that wait for their turn, and how many may be in flight.
     unsent: Vec<(u64, Buffer)>,
     most_writes: usize,
+    /// What those were made from, until the segment has been read again.
+    first_reading: Option<Buffer>,
     scan_from: usize,
     /// Segments' worth of the reserve that the round has used. They are free again only when the
     /// checkpoint that retires its victims has ended.
@@ -105,6 +115,7 @@ impl Compactor {
             by_segment: FxHashMap::default(),
             unsent: Vec::new(),
             most_writes: 1,
+            first_reading: None,
             scan_from: 0,
             reserve_used: 0,
             allowance: 0,
@@ -178,17 +189,23 @@ impl Compactor {
         };
     }
 
-    /// Takes in the last victim's read, or one of its writes, and sends the next writes.
-    pub fn finish(&mut self, io: &mut Io, finished: Finished) {
+    /// Takes in one of the last victim's reads or writes, and sends the next.
+    pub fn finish(&mut self, io: &mut Io, Finished { purpose, buffer, .. }: Finished) {
         let victim = self.victims.last_mut().expect("a victim is being copied");
         victim.requests_in_flight -= 1;
-        if finished.purpose == Purpose::ReadToMove {
-            victim.failed = finished.buffer.is_empty();
-            if !victim.failed {
-                self.unsent = victim.writes(&finished.buffer);
+        if purpose == Purpose::ReadToMove {
+            match self.first_reading.take() {
+                _ if buffer.is_empty() => victim.failed = true,
+                Some(first) => victim.failed = !victim.is_alike_in(&first, &buffer),
+                None => {
+(self.unsent, self.first_reading) = (victim.writes(&buffer), Some(buffer));
+read_segment(io, victim.segment);
+victim.requests_in_flight += 1;
+}
             }
         }
-        while victim.requests_in_flight < self.most_writes
+        let reads = usize::from(self.first_reading.is_some());
+        while victim.requests_in_flight < self.most_writes + reads
             && let Some((address, buffer)) = self.unsent.pop()
         {
             io.write(Purpose::WriteMoved, 0, address, buffer);
@@ -322,8 +339,7 @@ impl Compactor {
             copies.push(blocks);
         }
         let number = self.victims.len();
-        let first = segment as u64 * SEGMENT_BLOCKS;
-        io.read(Purpose::ReadToMove, 0, first, Buffer::zeroed(SEGMENT_BLOCKS as usize));
+        read_segment(io, segment);
         self.by_segment.insert(segment, number);
         self.reserve_used += 1;
         self.victims.push(Victim {
@@ -335,4 +351,9 @@ impl Compactor {
             failed: false,
         });
     }
+}
+
+fn read_segment(io: &mut Io, segment: usize) {
+    let first = segment as u64 * SEGMENT_BLOCKS;
+    io.read(Purpose::ReadToMove, 0, first, Buffer::zeroed(SEGMENT_BLOCKS as usize));
 }

@@ -26,6 +26,7 @@ mod pages;
 mod reader;
 mod recovery;
 mod report;
+mod roots;
 mod space;
 mod store;
 mod tree;

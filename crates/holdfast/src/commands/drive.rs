@@ -319,7 +319,10 @@ fn print_audit(audit: &Audit) {
         (audit.lost_nodes, "index nodes have lost both copies"),
         (audit.doubly_used, "blocks are used twice"),
         (audit.unallocated, "blocks are used, yet free"),
-        (audit.damaged_copies, "copies of index nodes or pages are damaged"),
+        (
+            audit.damaged_copies,
+            "copies of superblocks, journal blocks, index nodes or pages are damaged",
+        ),
         (audit.damaged.len() as u64, "objects are damaged"),
     ];
     for (count, finding) in findings.into_iter().filter(|(count, _)| *count > 0) {

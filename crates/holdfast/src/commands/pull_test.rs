@@ -42,8 +42,11 @@ impl Step {
                     .context("nobody takes the receipts")?;
             }
         }
-        let lines = io::stdin().lock().lines().map_while(Result::ok);
-        let last = lines.filter_map(|line| line.trim_end().parse::<Receipt>().ok()).last();
+        let mut last = None;
+        for line in io::stdin().lock().split(b'\n') {
+            let line = line.context("cannot read the receipts")?;
+            last = String::from_utf8_lossy(&line).trim().parse::<Receipt>().ok().or(last);
+        }
         let last = last.context("stdin has no receipt; give it what `pull-test write` printed")?;
         let findings @ Findings { checked, lost } = pull_test::check(&mut *drive, last)?;
         if as_json {

@@ -123,11 +123,27 @@ pub fn check(
     let (started, mut drive) = (Instant::now(), Untouched::new(drive));
     let mut running = Running::open(&mut drive, sync_method)?;
     let summary = summarise(format, &running.store, sync_method, started);
+    // The second audit begins with a checkpoint, which mends in memory what is still damaged on the drive.
+    running.store.start_audit_as_found();
+    let found = finish_audit(&mut running, &mut progress)?;
     running.store.start_audit(with_data);
+    let audit = finish_audit(&mut running, &mut progress)?;
+    let damaged_copies =
+        found.damaged_copies.max(audit.damaged_copies) + running.store.damage_in_recovery();
+    Ok((
+        summary,
+        Audit { damaged_copies, lost_nodes: found.lost_nodes.max(audit.lost_nodes), ..audit },
+    ))
+}
+
+fn finish_audit(
+    running: &mut Running,
+    progress: &mut impl FnMut(u64, u64),
+) -> Result<Audit, Error> {
     loop {
         running.turn(None)?;
         if let Some(audit) = running.store.poll_audit() {
-            return Ok((summary, audit));
+            return Ok(audit);
         }
         progress(running.store.audited_nodes(), running.store.activity().index_nodes);
     }

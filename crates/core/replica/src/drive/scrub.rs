@@ -52,6 +52,8 @@ struct Place {
     objects: VecDeque<ObjectKey>,
     /// In the first of `objects`.
     block: u16,
+    /// It is past the last group, and the store has been told to check its own pages and superblocks.
+    is_at_roots: bool,
 }
 
 impl Scrub {
@@ -210,6 +212,12 @@ impl Scrub {
     }
 
     fn finish_pass(&mut self, shared: &mut Shared, copies: &mut Copies) {
+        if !std::mem::replace(&mut self.place.is_at_roots, true) {
+            copies.local.store.verify_roots();
+        }
+        if copies.local.store.is_verifying_roots() {
+            return;
+        }
         shared.post.has_news |= self.is_hurried();
         (self.finished_round, self.place) = (self.round, Place::default());
         self.next_at = shared.now + leisurely_pause(shared, copies);

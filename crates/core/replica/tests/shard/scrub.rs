@@ -84,7 +84,7 @@ pub fn enrol_with(shard: &mut Shard, now: Time, routes: &[Route]) {
 }
 
 /// Its group never serves. The first scrub waits for that in vain, and later ones do not.
-fn scrubbed_once() -> (Shard, Time) {
+fn scrubbed_once() -> (Shard, [SimDrive; 1], Time) {
     let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
     shard.add_drive("trimmed".into(), BLOCKS, Default::default());
     for _ in 0..3 {
@@ -99,28 +99,29 @@ fn scrubbed_once() -> (Shard, Time) {
         shard.report().drives[0].scrubbed_round == 1
     });
     assert!(millis.expect("the scrub finishes") > 1000, "it would not outlast a change of primary");
-    (shard, now)
+    (shard, drives, now)
 }
 
 #[test]
 fn a_scrub_of_trimmed_blocks_takes_many_turns() {
-    let (mut shard, mut now) = scrubbed_once();
+    let (mut shard, mut drives, mut now) = scrubbed_once();
     let orders = FromManager::Orders(Orders { scrub_round: 2, ..Orders::default() });
     shard.handle_message(now, MANAGER, Message::FromManager(orders));
 
     let turns = (1..10_000).find(|_| {
         now = now + std::time::Duration::from_millis(1);
         shard.advance(now);
-        shard.report().drives[0].scrubbed_round == 2
+        shard.report().drives[0].counters.uncompared_objects == 2 * u64::from(OBJECTS)
     });
     assert!(turns.expect("the scrub finishes") >= OBJECTS / 50, "it took {turns:?} turns");
+    finish_second_round(&mut shard, &mut drives, &mut now);
     let uncompared = shard.report().drives[0].counters.uncompared_objects;
     assert_eq!(uncompared, 2 * u64::from(OBJECTS), "its group does not serve, and it must say so");
 }
 
 #[test]
 fn a_verification_goes_ahead_of_a_scrub_and_counts_only_for_a_while() {
-    let (mut shard, mut now) = scrubbed_once();
+    let (mut shard, mut drives, mut now) = scrubbed_once();
     let verifications = vec![(DriveId(1), GROUP)];
     let orders = FromManager::Orders(Orders { scrub_round: 2, verifications, ..Orders::default() });
     shard.handle_message(now, MANAGER, Message::FromManager(orders));
@@ -132,6 +133,32 @@ fn a_verification_goes_ahead_of_a_scrub_and_counts_only_for_a_while() {
     };
     let turns = (1..10_000).find(|_| after(1) == (true, 1));
     assert!(turns.expect("it finishes") >= OBJECTS / 50, "it cannot have read everything");
-    assert!((1..10_000).any(|_| after(1) == (true, 2)), "the scrub goes on");
-    assert_eq!(after(60_000), (false, 2));
+    finish_second_round(&mut shard, &mut drives, &mut now);
+    assert!(shard.report().drives[0].copies[0].is_verified);
+    shard.advance(now + std::time::Duration::from_secs(60));
+    assert!(!shard.report().drives[0].copies[0].is_verified);
+}
+
+fn finish_second_round(shard: &mut Shard, drives: &mut [SimDrive], now: &mut Time) {
+    let has_finished = (1..10_000).any(|_| {
+        *now = *now + std::time::Duration::from_millis(1);
+        run(shard, drives, now);
+        shard.report().drives[0].scrubbed_round == 2
+    });
+    assert!(has_finished);
+}
+
+#[test]
+fn a_scrub_ends_only_once_it_has_rewritten_damaged_superblocks() {
+    let (mut shard, mut drives, mut now) = scrubbed_once();
+    for _ in 0..30 {
+        now = now + std::time::Duration::from_millis(100);
+        run(&mut shard, &mut drives, &mut now);
+    }
+    (BLOCKS - 2..BLOCKS).for_each(|block| drives[0].rot(block));
+    let orders = FromManager::Orders(Orders { scrub_round: 2, ..Orders::default() });
+    shard.handle_message(now, MANAGER, Message::FromManager(orders));
+    finish_second_round(&mut shard, &mut drives, &mut now);
+    let image = drives[0].image();
+    assert!((0..2).all(|slot| image.block(slot) == image.block(BLOCKS - 2 + slot)));
 }

@@ -132,6 +132,12 @@ impl Checkpoint {
         !matches!(self.phase, Phase::AwaitReaders | Phase::Release)
     }
 
+    /// Whether it has begun to write pages, and has yet to make its superblock durable.
+    pub fn is_writing_roots(&self) -> bool {
+        use Phase::*;
+        matches!(self.phase, WritePages | FlushPages(_) | WriteSuperblock(_) | FlushSuperblock(..))
+    }
+
     pub fn receive(&mut self, visit: usize, arrival: &Arrival) {
         self.folder.receive(visit, arrival);
     }

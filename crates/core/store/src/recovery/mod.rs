@@ -70,6 +70,8 @@ struct Recovered {
     superblock: Superblock,
     last_piece: Vec<u8>,
     dropped: Dropped,
+    /// Durable journal blocks that had to be rebuilt.
+    rebuilt: u64,
     /// For the garbled blocks, which are evidence until the superblock is durable.
     fillers: Fillers,
 }
@@ -85,6 +87,7 @@ pub struct Recovery {
     doubt: Option<String>,
     /// The copy of that superblock which needs repair.
     ruined: Option<End>,
+    damaged_superblocks: u64,
     controls: Controls,
     /// Sets of blocks that the stage has asked for, oldest first, and the number of the first.
     reads: VecDeque<Option<Fetched>>,
@@ -106,6 +109,7 @@ impl Recovery {
             key: holdfast_block::ChecksumKey::new([0; 32]),
             doubt: None,
             ruined: None,
+            damaged_superblocks: 0,
             controls: Controls::default(),
             reads: VecDeque::new(),
             first_read: 0,
@@ -174,8 +178,8 @@ impl Recovery {
                     self.read(wants);
                     Stage::Superblocks(search)
                 }
-                Need::Nothing(Newest { superblock, format, doubt, ruined }) => {
-                    (self.doubt, self.ruined) = (doubt, ruined);
+                Need::Nothing(Newest { superblock, format, doubt, ruined, damaged }) => {
+                    (self.doubt, self.ruined, self.damaged_superblocks) = (doubt, ruined, damaged);
                     self.label = Some(Label { format, ..superblock.label() });
                     self.key = superblock.identity.key.clone();
                     Stage::Pages(Box::new(PageLoader::new(superblock)))
@@ -233,7 +237,9 @@ impl Recovery {
                 Stage::Commit { recovered, unsent: None, is_flushed: false }
             }
             Stage::Commit { recovered, .. } => {
-                Stage::Done(Box::new(Ok(recovered.into_store(self.options.sync_method))))
+                let store =
+                    recovered.into_store(self.options.sync_method, self.damaged_superblocks);
+                Stage::Done(Box::new(Ok(store)))
             }
             Stage::Done(_) | Stage::Taken => stage,
         })
@@ -263,8 +269,8 @@ impl Recovery {
 }
 
 impl Recovered {
-    fn into_store(self, sync_method: SyncMethod) -> Store {
-        let Self { loaded, superblock, last_piece, dropped, .. } = self;
+    fn into_store(self, sync_method: SyncMethod, damaged_superblocks: u64) -> Store {
+        let Self { loaded, superblock, last_piece, dropped, rebuilt, .. } = self;
         let Loaded { index, space, pages, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
             release: superblock.release,
@@ -282,6 +288,7 @@ impl Recovered {
             events: VecDeque::new(),
             superblock,
             dropped,
+            damage_in_recovery: damaged_superblocks + rebuilt,
         };
         damaged_pages.into_iter().for_each(|page| rewrite_page(&mut state, page));
         Store::new(state, needs_checkpoint)

@@ -183,6 +183,7 @@ impl Replay {
     /// present superblock, or a later cut could ruin the only other copy in its slot.
     pub fn finish(self, io: &mut Io, ruined: Option<End>, options: &OpenOptions) -> Recovered {
         let dropped = self.dropped();
+        let rebuilt = self.rebuilt.iter().filter(|(it, _)| *it < self.durable).count() as u64;
         let Self { mut superblock, mut loaded, end, .. } = self;
         // The ruined copy may be the evidence of a loss, which must stay until that is recorded.
         if let Some(ruined) = ruined.filter(|_| !self.history_lost) {
@@ -210,7 +211,7 @@ impl Replay {
         superblock.trim_journal(superblock.journal_start);
         let garbled = self.garbled.range(end..).map(|&it| superblock.layout.journal_address(it));
         let fillers = Fillers::new(&superblock.identity, garbled);
-        Recovered { loaded, superblock, last_piece: self.last_piece, dropped, fillers }
+        Recovered { loaded, superblock, last_piece: self.last_piece, dropped, rebuilt, fillers }
     }
 
     fn dropped(&self) -> Dropped {

@@ -46,6 +46,8 @@ pub struct Newest {
     pub doubt: Option<String>,
     /// The end whose copy of it is ruined, if there is one. The other end's was read.
     pub ruined: Option<End>,
+    /// How many of the four are bad, besides one that a power cut may have torn.
+    pub damaged: u64,
 }
 
 pub struct Search {
@@ -162,11 +164,14 @@ impl Search {
         let slot = (superblock.generation % SUPERBLOCK_SLOTS) as usize;
         let copies = [(End::Front, front[slot]), (End::Back, back[slot])];
         let ruined = copies.into_iter().find(|(_, it)| *it != Place::Valid).map(|(end, _)| end);
+        let bad = |places: &[Place]| places.iter().filter(|it| **it != Place::Valid).count() as u64;
+        let damaged = bad(&self.places) - bad(&[front[next_slot], back[slot]]).min(1);
         Ok(Newest {
             superblock,
             format: self.format_of_newest,
             doubt: doubt.map(String::from),
             ruined,
+            damaged,
         })
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use holdfast_block::{Block, Content, Extent, Payload, Time, VolumeId};
 use holdfast_drive::sim::{Faults, Image};
+use holdfast_drive::{Drive, blocking};
 use holdfast_store::{Change, Entry, Failure, Tuning};
 use rand::Rng;
 
@@ -263,4 +264,75 @@ fn a_spell_of_read_errors_takes_the_drive_offline_and_costs_nothing() {
     rig.kill();
     rig.open(false).unwrap();
     rig.verify();
+}
+
+#[test]
+fn a_check_of_the_roots_rewrites_every_damaged_page_whatever_else_goes_on() {
+    for seed in 0..40 {
+        let mut rig = Rig::varied_or_large(seed);
+        let mut work = Workload::new(seed, rig.store().space().capacity);
+        work.run(&mut rig, 500);
+        rig.settle();
+        let layout = rig.store().layout().clone();
+        (layout.data.end..layout.blocks - 2).for_each(|block| rig.drive.rot(block));
+        rig.store().verify_roots();
+        work.run(&mut rig, if seed % 2 == 0 { 300 } else { 0 });
+        rig.run_until(|rig| !rig.store().is_verifying_roots());
+        assert!(!rig.store().is_verifying_roots(), "seed {seed}");
+
+        rig.settle();
+        rig.kill();
+        let recovery = rig.recovery(false);
+        let mut store = blocking::run(&mut rig.drive, &mut rig.now, recovery).unwrap();
+        store.start_audit_as_found();
+        let audit = loop {
+            while let Some(request) = store.poll_io(rig.now) {
+                rig.drive.submit(rig.now, request);
+            }
+            if let Some(audit) = store.poll_audit() {
+                break audit;
+            }
+            let completion = blocking::wait(&mut rig.drive, &mut rig.now).unwrap();
+            store.handle_completion(rig.now, completion);
+        };
+        assert_eq!(audit.damaged_copies, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn what_a_power_cut_leaves_is_never_called_damage() {
+    campaign(300, |seed, _| {
+        let mut rig = Rig::varied(seed);
+        let mut work = Workload::new(seed, rig.store().space().capacity);
+        for _ in 0..5 {
+            let actions = work.random.random_range(0..300);
+            work.run(&mut rig, actions);
+            rig.power_cut();
+            rig.open(false).unwrap();
+            assert_eq!(rig.store().damage_in_recovery(), 0);
+            rig.verify();
+        }
+    });
+}
+
+#[test]
+fn compaction_does_not_make_a_wrong_read_last() {
+    let mut misreadings = 0;
+    for seed in 0..10 {
+        let blocks = 4 * SMALL;
+        let mut rig = Rig::formatted(
+            seed,
+            blocks,
+            Tuning { free_run_blocks: blocks, ..Tuning::for_drive(blocks) },
+        );
+        let mut work = Workload::new(seed, rig.store().space().capacity);
+        rig.segments_read = Some(0);
+        work.run(&mut rig, 3000);
+        rig.settle();
+        misreadings += rig.segments_read.take().unwrap() / 3;
+        rig.power_cut();
+        rig.open(false).unwrap();
+        assert_eq!(rig.verify_whole(), rig.history.current);
+    }
+    assert!(misreadings > 10, "{misreadings}");
 }

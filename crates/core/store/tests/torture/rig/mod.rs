@@ -12,7 +12,7 @@ use holdfast_block::{
     BlockSet, ChecksumKey, ClusterId, Content, DriveId, GroupId, Layers, ObjectKey, Time, Version,
 };
 use holdfast_drive::sim::{Image, Latency, Sector, SimConfig, SimDrive};
-use holdfast_drive::{Drive, SyncMethod, blocking};
+use holdfast_drive::{Drive, Operation, Request, SyncMethod, blocking};
 use holdfast_store::{
     Change, Failure, Format, Identity, List, OpenError, OpenOptions, Opener, Read, Recovery,
     Refusal, Space, Store, Tuning,
@@ -70,6 +70,10 @@ pub struct Rig {
     pub now: Time,
     pub history: History,
     pub damage: Damage,
+    /// If it is set, every third read of a whole segment gives wrong data.
+    pub segments_read: Option<u64>,
+    /// The tags of those that are in flight.
+    misread: BTreeSet<u64>,
     pub failure: Option<Failure>,
     /// If given, most changes are submitted as unsettled, and up to so many stay so.
     pub longest_tail: Option<u64>,
@@ -103,6 +107,8 @@ impl Rig {
             now: Time(0),
             history: History::default(),
             damage: Damage::None,
+            segments_read: None,
+            misread: BTreeSet::new(),
             failure: None,
             longest_tail: None,
             damaged: BTreeSet::new(),
@@ -354,6 +360,12 @@ impl Rig {
         let now = self.now;
         let request = self.store().poll_io(now);
         assert!(request.is_none() || self.failure.is_none(), "a failed store went on with its I/O");
+        if let Some(Request { tag, operation: Operation::Read { buffer, .. } }) = &request
+            && let Some(count) = self.segments_read.as_mut().filter(|_| buffer.blocks() == 64)
+        {
+            *count += 1;
+            self.misread.extend(count.is_multiple_of(3).then_some(*tag));
+        }
         let started = request.map(|request| self.drive.submit(now, request)).is_some();
         self.observe();
         started
@@ -361,7 +373,12 @@ impl Rig {
 
     /// Waits for the drive's next completion, if it has anything in flight.
     pub fn complete_one(&mut self) -> bool {
-        let Some(completion) = blocking::wait(&mut self.drive, &mut self.now) else { return false };
+        let Some(mut completion) = blocking::wait(&mut self.drive, &mut self.now) else {
+            return false;
+        };
+        if self.misread.remove(&completion.tag) {
+            completion.buffer.fill(0);
+        }
         let now = self.now;
         self.store().handle_completion(now, completion);
         self.observe();

@@ -198,10 +198,10 @@ impl Compactor {
                 _ if buffer.is_empty() => victim.failed = true,
                 Some(first) => victim.failed = !victim.is_alike_in(&first, &buffer),
                 None => {
-(self.unsent, self.first_reading) = (victim.writes(&buffer), Some(buffer));
-read_segment(io, victim.segment);
-victim.requests_in_flight += 1;
-}
+                    (self.unsent, self.first_reading) = (victim.writes(&buffer), Some(buffer));
+                    read_segment(io, victim.segment);
+                    victim.requests_in_flight += 1;
+                }
             }
         }
         let reads = usize::from(self.first_reading.is_some());

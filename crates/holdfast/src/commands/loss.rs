@@ -183,6 +183,9 @@ fn explain_loss(groups: &[GroupId], keep_old_data: bool, affected: &api::Affecte
     };
     eprintln!("No whole copy is left of {}. Their data {fate}.", some("group", groups));
     eprintln!("Volumes and clones that lose data: {}", affected.volumes.join(" "));
+    if !affected.trash.is_empty() {
+        eprintln!("In the trash, these lose data: {}", affected.trash.join(" "));
+    }
     if !affected.snapshots.is_empty() {
         eprintln!("Snapshots that lose data: {}", affected.snapshots.join(" "));
     }

@@ -37,4 +37,7 @@ pub struct Affected {
     pub volumes: Vec<String>,
     /// Each as `VOLUME@NAME`.
     pub snapshots: Vec<String>,
+    /// The volumes and snapshots in the trash, by the names that they would get back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trash: Vec<String>,
 }

@@ -58,5 +58,14 @@ fn named(map: &Mirror, is_affected: impl Fn(&VolumeRecord) -> bool) -> Affected 
         affected.volumes.push(name.clone());
         affected.snapshots.extend(snapshots.map(|snapshot| format!("{name}@{}", snapshot.name)));
     }
+    for &id in &map.trash {
+        if let Some((volume, trashed)) = map.trashed(id)
+            && !trashed.is_purged()
+            && is_affected(volume)
+        {
+            let owner = id.snapshot.map(|_| format!("{}@", volume.own_name()));
+            affected.trash.push(owner.unwrap_or_default() + &trashed.name);
+        }
+    }
     affected
 }

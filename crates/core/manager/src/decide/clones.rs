@@ -4,6 +4,7 @@
 //! that makes a clone also rewrites each such snapshot's volume, so a rival delete fails its compare.
 
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
+use holdfast_format::Release;
 use holdfast_map::PermitKey;
 use holdfast_wire::control::Parents;
 
@@ -93,7 +94,7 @@ pub fn flattening(
 ) -> Result<VolumeRecord, Error> {
     let mut next = volume.clone();
     next.history.flattening = !next.history.parents.is_empty();
-    if next.history.leftovers == Leftovers::Kept {
+    if matches!(next.history.leftovers, Leftovers::Kept | Leftovers::Checking) {
         next.history.leftovers = Leftovers::None;
     }
     if *layer.get_or_insert(volume.spec.layer.0.into()) == u64::from(volume.spec.layer.0) {
@@ -103,7 +104,7 @@ pub fn flattening(
     Ok(next)
 }
 
-/// What has been copied shows just what the parents do, so it is dropped, unless they are in trouble.
+/// What has been copied shows just what the parents do, so it is dropped once they have proved sound.
 pub fn cancel_flattening<'a>(view: View<'a>, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
     let map = view.map;
     let volume = lookup::volume(map, name)?;
@@ -118,19 +119,18 @@ pub fn cancel_flattening<'a>(view: View<'a>, name: &str) -> Result<Step<&'a Volu
         next.history.end_permits_of_this_shape();
     }
     if volume.history.may_copy() || volume.history.leftovers == Leftovers::Kept {
-        next.history.leftovers =
-            if has_sound_parents(view, volume) { Leftovers::Dropping } else { Leftovers::Kept };
+        let may_check = map.active_release() >= Release::THREE && has_sound_parents(view, volume);
+        next.history.leftovers = if may_check { Leftovers::Checking } else { Leftovers::Kept };
     }
     Ok(layers::change(map, volume, next))
 }
 
-/// Whether the clone can read again from its parents all that it has copied.
-fn has_sound_parents(view: View, volume: &VolumeRecord) -> bool {
+/// Whether the clone can read again from its parents all that it has copied, as far as anybody has noticed.
+pub fn has_sound_parents(view: View, volume: &VolumeRecord) -> bool {
     let is_sound = |id: &GroupId| {
         view.map.groups.get(id).is_some_and(|group| {
-            let reports = view.bay(group.primary);
             view.is_serving(group)
-                && reports.is_some_and(|bay| bay.losses.iter().all(|loss| loss.group != *id))
+                && view.copy_report(group, group.primary).is_some_and(|it| !it.is_damaged)
         })
     };
     affected::losses(view.map, volume).is_empty()

@@ -169,7 +169,9 @@ pub fn covering(volume: &VolumeRecord, merged: &Layers) -> Vec<Layers> {
 }
 
 pub fn is_merging(volume: &VolumeRecord) -> bool {
-    volume.history.merging.is_some() || next_merge(volume, volume.spec.layer).is_some()
+    volume.history.merging.is_some()
+        || volume.history.leftovers == Leftovers::Checking
+        || next_merge(volume, volume.spec.layer).is_some()
 }
 
 /// The gateway of this generation has finished with the layers beneath `layer`.

@@ -48,8 +48,8 @@ pub fn examine(view: View, status: &mut Status) {
     }
     if !keeping.is_empty() {
         status.notes.push(format!(
-            "The flattening of {} was called off while a parent was in trouble, so what it had copied \
-             is kept. Once that is mended, `holdfast volume flatten --cancel` frees the space.",
+            "The flattening of {} was called off while a parent was in trouble or an upgrade was unfinished, \
+             so what it had copied is kept. Once that is over, `holdfast volume flatten --cancel` frees the space.",
             some("volume", &keeping)
         ));
     }
@@ -110,6 +110,12 @@ fn of_flattening(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
 
 fn of_merging(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     let history = &volume.history;
+    if history.leftovers == Leftovers::Checking {
+        let read = Vec::from_iter(history.parents.iter().flat_map(|it| it.groups.iter().copied()));
+        return blame(view, &read, Cause::NotServing, is_not_serving).or_else(|| {
+            blame(view, &volume.spec.groups, Cause::CopyIsOut, |_, it| !it.may_merge())
+        });
+    }
     let Some(merging) = &history.merging else {
         // Its layers have to be left and sealed first.
         let is_due = history.sealed_below < volume.spec.layer && layers::is_merging(volume);

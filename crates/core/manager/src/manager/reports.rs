@@ -63,7 +63,7 @@ impl Manager {
         }
         let unsettled = self.unsettled_copies(&report);
         self.fleet.hear_shard(now, shard, report);
-        unsettled.into_iter().for_each(|(drive, group)| self.order_verification(now, drive, group));
+        unsettled.into_iter().for_each(|(drive, group)| self.verify_for_surplus(now, drive, group));
         self.date_reports(now, shard);
     }
 
@@ -141,10 +141,17 @@ impl Manager {
     }
 
     /// Any copy's report may be the last that a surplus one was waiting for.
-    fn order_verification(&mut self, now: Time, reporter: DriveId, group: GroupId) {
+    fn verify_for_surplus(&mut self, now: Time, reporter: DriveId, group: GroupId) {
         if let Some(group) = self.map.groups.get(&group)
             && (group.members.iter().map(|it| it.drive).chain([reporter]))
                 .any(|drive| erasure::awaits_verification(self.view(now), group, drive))
+        {
+            self.order_verification(group.id);
+        }
+    }
+
+    pub(super) fn order_verification(&mut self, group: GroupId) {
+        if let Some(group) = self.map.groups.get(&group)
             && let Some(primary) = self.map.drives.get(&group.primary)
         {
             let pending = self.orders.entry(primary.shard).or_default();

@@ -11,6 +11,7 @@ use holdfast_map::GroupRecord;
 
 use super::absorptions::Absorptions;
 use super::agenda::Agenda;
+use super::leftovers::LeftoverChecks;
 use super::scheduler::Scheduler;
 use super::sweeper::Sweeper;
 use super::{Job, Manager, Task};
@@ -52,6 +53,7 @@ pub struct Upkeep {
     /// Since when every survey has found the cluster uneven.
     uneven_since: Option<Time>,
     absorptions: Absorptions,
+    leftovers: LeftoverChecks,
     pub sweeper: Sweeper,
     scheduler: Scheduler,
     under_way: usize,
@@ -86,6 +88,7 @@ impl Upkeep {
             founding: None,
             uneven_since: None,
             absorptions: Absorptions::default(),
+            leftovers: LeftoverChecks::default(),
             sweeper: Sweeper::default(),
             scheduler: Scheduler::default(),
             under_way: 0,
@@ -134,6 +137,9 @@ impl Manager {
         if !self.failovers.is_in_full_swing(now) {
             let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
             batch.extend(self.upkeep.scheduler.plan(view, &self.config));
+            let (edits, to_verify) = self.upkeep.leftovers.plan(view);
+            batch.extend(edits);
+            to_verify.into_iter().for_each(|group| self.order_verification(group));
         }
         batch.extend(self.upkeep.sweeper.plan(View {
             now,

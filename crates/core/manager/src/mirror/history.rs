@@ -60,6 +60,8 @@ pub enum Leftovers {
     Kept,
     /// No flattening copies anything until every group has finished with that.
     Dropping,
+    /// The parents are being read in full, after which it is one of those two. Since release 3.
+    Checking,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

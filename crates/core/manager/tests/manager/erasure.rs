@@ -3,10 +3,10 @@
 use holdfast_block::{DriveId, Epoch, GroupId, Version};
 use holdfast_manager::api::{AcceptLoss, Place, PlaceKind, Request, Response};
 use holdfast_map::{Endpoint, Overruled, Proposal};
-use holdfast_wire::control::{CopyState, DriveState, Headroom, Loss};
+use holdfast_wire::control::{CopyState, DriveState, Headroom, LayerMerge, Loss};
 
 use crate::server::{Bay, proposing};
-use crate::snapshots::{delete, run, take};
+use crate::snapshots::{clone, delete, run, take, world_with};
 use crate::world::{GRACE_S, World, assert_notes, assert_says, create};
 
 /// The first server has been rebuilt elsewhere, but the new copies lack a block that it may have.
@@ -685,4 +685,43 @@ fn merges_wait_for_an_old_copy_without_a_witness_unless_it_needs_their_room() {
     server.bays[0].headroom = Headroom::Low;
     world.run(5);
     assert!(record(&world).may_merge());
+}
+
+#[test]
+fn what_a_flattening_had_copied_is_dropped_only_once_its_parent_has_been_read_in_full() {
+    for has_rotted in [false, true] {
+        let (mut world, name) = (world_with("db"), || "vm".to_owned());
+        let is_dropped = |world: &World| {
+            let mut merges = world.servers.iter().flat_map(|it| &it.merges);
+            merges.any(|it| matches!(it, LayerMerge::DropCopies(_)))
+        };
+        world.script.slow_verification = true;
+        run(&mut world, [take("db@a"), clone("db@a", "vm")]);
+        run(
+            &mut world,
+            [Request::Flatten { name: name() }, Request::CancelFlatten { name: name() }],
+        );
+        world.run(20);
+        assert!(!is_dropped(&world));
+        world.servers.iter_mut().for_each(|it| it.bays[0].has_unlisted_damage = has_rotted);
+        world.script.slow_verification = false;
+        world.run(10);
+        assert_eq!(is_dropped(&world), !has_rotted);
+    }
+}
+
+#[test]
+fn a_loss_names_what_is_in_the_trash() {
+    let mut world = world_with("db");
+    run(&mut world, [crate::trash::trash("db")]);
+    for (number, server) in world.servers.iter_mut().enumerate() {
+        server.bays[0] = Bay::blank(DriveId(9000 + number as u64));
+    }
+    world.run(10);
+    let groups = world.groups().iter().map(|it| it.id).collect();
+    let loss = AcceptLoss { groups, dry_run: true, ..AcceptLoss::default() };
+    let Response::Affected(affected) = world.call(0, Request::AcceptLoss(loss)).unwrap() else {
+        panic!("it says what is affected")
+    };
+    assert_eq!(affected.trash, ["db"]);
 }

@@ -264,6 +264,7 @@ fn a_clone_is_named_although_only_its_parent_is_in_the_group() {
 
     world.script.primaries_say = behind(None);
     let expected = Affected {
+        trash: Vec::new(),
         volumes: vec!["image".into(), "vm".into()],
         snapshots: vec!["image@gold".into()],
     };

@@ -10,7 +10,7 @@ use super::{Aim, JobId};
 use crate::api::{JobInfo, JobState};
 use crate::decide::{erasure, lookup, names};
 use crate::fleet::View;
-use crate::mirror::{Mirror, Scope, VolumeRecord};
+use crate::mirror::{Leftovers, Mirror, Scope, VolumeRecord};
 
 enum Progress {
     Awaits(String),
@@ -40,7 +40,8 @@ fn of_volume(map: &Mirror, volume: &VolumeRecord) -> impl Iterator<Item = JobId>
     let others = [
         map.errand_of(volume).map(Aim::of),
         history.flattening.then_some(Aim::Flatten),
-        history.merging.as_ref().map(|_| Aim::Merge),
+        (history.merging.is_some() || history.leftovers == Leftovers::Checking)
+            .then_some(Aim::Merge),
         names::is_of_an_import(&volume.spec.name).then_some(Aim::Import),
     ];
     let snapshots = tops.take_while(|&top| top >= history.sealed_below).map(Aim::Snapshot);
@@ -148,6 +149,9 @@ fn of_aim(map: &Mirror, volume: &VolumeRecord, aim: &Aim) -> Progress {
             }
             found => found.is_some_and(|it| history.is_ready(it)),
         },
+        Aim::Merge if history.leftovers == Leftovers::Checking => {
+            return Progress::Awaits("its parents to be read in full".into());
+        }
         Aim::Merge => match &history.merging {
             Some(it) => {
                 return Progress::Awaits(format!(

@@ -309,7 +309,7 @@ fn status_names_a_merge_that_waits_for_the_drive_that_has_a_block() -> Result<()
     scene.cluster.kill(&["server3"])?;
     (0..2).try_for_each(|drive| scene.corrupt(drive, &[5 * MIB]))?;
     scene.cluster.run("snapshot delete precious@old")?;
-    scene.await_problem(&["deleted snapshots has paused for volume precious", "damaged block"])?;
+    scene.await_problem(&["deleted snapshots has paused for volume precious", "is out"])?;
     scene.cluster.start(&["server3"])?;
     await_merge(&scene.cluster, "precious")?;
     expect_at(&mut scene.disk, 0, &scene.data)?;

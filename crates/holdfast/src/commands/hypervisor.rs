@@ -27,6 +27,14 @@ pub enum Action {
         #[command(flatten)]
         via: Via,
     },
+    /// Let guests have a volume that an import or a restore has left unfinished, although it holds only part of
+    /// the image. Its schedules then go on, and replace its older snapshots and backups.
+    AcceptPartial {
+        name: String,
+        /// Under this name, which a new volume needs.
+        #[arg(long = "name", value_name = "NEW")]
+        new_name: Option<String>,
+    },
     /// Copy a snapshot, or a volume that no guest is using, to a new sparse image file.
     Export {
         #[arg(value_name = "VOLUME[@NAME]")]
@@ -137,6 +145,11 @@ impl Action {
         };
         match self {
             Self::Import { import, via } => import.run(&via.apply(client)?, timeout, json),
+            Self::AcceptPartial { name, new_name } => {
+                let volume = super::holds::accept_partial(client, &name, new_name, timeout)?;
+                eprintln!("Guests may have {} as it is", volume.name);
+                if json { print_json(&volume) } else { Ok(()) }
+            }
             Self::Export { name, file, via, format } => {
                 let format = choose(format, &file)?;
                 images::export(&via.apply(client)?, &name, (&file, format), timeout)?;

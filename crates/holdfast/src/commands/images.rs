@@ -5,21 +5,24 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_backup::disk::Pipeline;
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Format, Image, KeyFile, LUKS_HEADER_BYTES};
 use holdfast_manager::api::{
-    Error, ErrorKind, NewVolume, SnapshotName, VolumeInfo, VolumeSettings, import_name,
+    AttachmentState, Error, ErrorKind, NewVolume, SnapshotName, VolumeInfo, import_name,
 };
 use holdfast_map::AttachmentId;
+use holdfast_nbd::{Errno, client as nbd};
 use holdfast_runtime::client::{Client, Deletion, Guest, Opening};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::holds::{end_stopped_try, give_back, hold};
+use super::holds::{end_stopped_try, finishing, give_back, hold};
 use crate::listing::binary_stdout;
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 
 pub fn import(
     client: &Client,
@@ -28,10 +31,11 @@ pub fn import(
     new: NewVolume,
     timeout: Duration,
 ) -> Result<VolumeInfo> {
-    let header_bytes = key.map_or(0, |_| LUKS_HEADER_BYTES);
+    let key = key.map(KeyFile::read).transpose()?;
+    let header_bytes = key.as_ref().map_or(0, |_| LUKS_HEADER_BYTES);
     let size_bytes = header_bytes + image.size_bytes.next_multiple_of(BLOCK_BYTES as u64);
     create_filled(client, NewVolume { size_bytes, ..new }, timeout, |opening| {
-        image.import(&opening.attachment.uri.parse()?, key, progress_bar()?)
+        image.import(&opening.attachment.uri.parse()?, key.as_ref(), progress_bar()?)
     })
 }
 
@@ -45,11 +49,8 @@ pub fn create_encrypted(
         new.size_bytes > LUKS_HEADER_BYTES,
         "an encrypted volume must be larger than its header, which takes 2M"
     );
-    // Protection would keep a failed one from being cleared away.
-    let settings = VolumeSettings { protected: Some(new.protected), ..Default::default() };
-    let format = |opening: &Opening| key.format(&opening.attachment.uri.parse()?);
-    let volume = create_filled(client, NewVolume { protected: false, ..new }, timeout, format)?;
-    Ok(client.set(&volume.name, &settings)?)
+    let key = key.read()?;
+    create_filled(client, new, timeout, |opening| key.format(&opening.attachment.uri.parse()?))
 }
 
 /// `copy` is given a volume of zeros, under another name.
@@ -60,10 +61,11 @@ pub fn create_filled(
     copy: impl FnOnce(&Opening) -> Result<()>,
 ) -> Result<VolumeInfo> {
     let volume = create_unfinished(client, new.clone(), timeout)?;
-    complete(client, (&volume, &new.name), timeout, copy, |_| false)
+    complete(client, (&volume, &new), timeout, copy, |_| false)
 }
 
 pub fn create_unfinished(client: &Client, new: NewVolume, timeout: Duration) -> Result<VolumeInfo> {
+    client.check_may_fill()?;
     let name = &new.name;
     let unfinished = import_name(name)?;
     if if_found(client.show(name))?.is_some() {
@@ -77,19 +79,33 @@ pub fn create_unfinished(client: &Client, new: NewVolume, timeout: Duration) -> 
              delete --force {unfinished}`"
         )
     })?;
-    Ok(client.create_volume(NewVolume { name: unfinished, ..new })?)
+    // Protection would keep a failed one from being cleared away.
+    Ok(client.create_volume(NewVolume { name: unfinished, protected: false, ..new })?)
 }
 
-/// Fills the volume and names it. If the copy fails, the volume is deleted unless that can be resumed.
+/// Fills the volume, and gives it the name and protection of `new`. If the copy fails, the volume is deleted,
+/// unless that can be resumed or another command has had it since.
 pub fn complete(
     client: &Client,
-    (volume, name): (&VolumeInfo, &str),
+    (volume, new): (&VolumeInfo, &NewVolume),
     timeout: Duration,
     copy: impl FnOnce(&Opening) -> Result<()>,
     can_resume: impl FnOnce(&anyhow::Error) -> bool,
 ) -> Result<VolumeInfo> {
-    let (own, unfinished) = (client.about(volume), volume.name.clone());
-    let error = match fill(&own, &unfinished, timeout, copy).map(|()| client.rename(volume, name)) {
+    let (own, unfinished, name) = (client.about(volume), &volume.name, &new.name);
+    // No other command takes up a volume that has never been held.
+    let mut generation = u64::from(volume.generation == 0);
+    let filled = hold(&own, volume, timeout).and_then(|opening| {
+        generation = opening.volume.generation;
+        ensure!(
+            generation == volume.generation + 1,
+            "another command has had {unfinished} meanwhile"
+        );
+        copy(&opening)?;
+        give_back(&own, &opening.attachment, timeout)?;
+        Ok(finishing(&opening.volume, name, new.protected))
+    });
+    let error = match filled.map(|how| client.finish(unfinished, &how)) {
         Ok(Ok(named)) => return Ok(named),
         Ok(Err(error)) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Outdated) => {
             return Err(error).context(format!(
@@ -106,32 +122,15 @@ pub fn complete(
         Err(error) => error,
     };
     let by_force = Deletion { force: true, with_snapshots: false, purge: true };
-    Err(error.context(match if_found(own.delete(&unfinished, by_force, timeout)) {
+    let delete = || {
+        let looking = own.as_of_now()?;
+        let is_own = looking.show(unfinished)?.generation <= generation;
+        is_own.then(|| looking.delete(unfinished, by_force, timeout)).transpose()
+    };
+    Err(error.context(match if_found(delete()) {
         Ok(_) => "nothing was imported".to_owned(),
         Err(_) => format!("nothing was imported; repeat the import, or delete {unfinished}"),
     }))
-}
-
-/// Leaves the volume detached.
-fn fill(
-    client: &Client,
-    name: &str,
-    timeout: Duration,
-    copy: impl FnOnce(&Opening) -> Result<()>,
-) -> Result<()> {
-    // Over TCP nothing else keeps a rival out, or shows that a try which was killed has gone.
-    if client.is_far_from_its_gateway() {
-        let volume = client.show(name)?;
-        let opening = Opening { attachment: hold(client, &volume, timeout)?, volume };
-        return copy(&opening).and_then(|()| give_back(client, &opening.attachment, timeout));
-    }
-    let opening = client.open(name, &Guest::default(), timeout)?;
-    copy(&opening)?;
-    ensure!(
-        client.detach(name, false, timeout)?.released == opening.volume.generation,
-        "{name} was taken from its gateway by force, so some of the copy may be missing"
-    );
-    Ok(())
 }
 
 pub fn if_found<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
@@ -148,9 +147,14 @@ pub fn export(
     (file, format): (&Path, Format),
     timeout: Duration,
 ) -> Result<()> {
+    // A volume might be written while its gateway restarts, so only a snapshot waits for that.
+    let is_snapshot = name.contains('@');
+    let patience = if is_snapshot { timeout } else { Duration::ZERO };
     let copy = |uri: String| match file == Path::new("-") {
-        true => pour(&uri, timeout),
-        false => holdfast_hypervisor::export(&uri.parse()?, file, format, progress_bar()?),
+        true => pour(&uri, is_snapshot, timeout),
+        false => {
+            holdfast_hypervisor::export(&uri.parse()?, (file, format), patience, progress_bar()?)
+        }
     };
     if let Ok(snapshot) = name.parse::<SnapshotName>() {
         let before = client.show_snapshot(&snapshot)?.exports;
@@ -183,7 +187,18 @@ pub fn export(
         "{name} is in use, so a copy would mix old and new data. Take a snapshot, and export that"
     );
     let client = client.about(&volume);
+    let elsewhere = || {
+        format!(
+            "{name} is attached to another host, from which a copy here would take it. Export it there, or \
+             take a snapshot and export that"
+        )
+    };
+    ensure!(
+        volume.gateway.as_deref().zip(client.gateway()).is_none_or(|(a, b)| a == b),
+        elsewhere()
+    );
     let own = client.open(name, &Guest::default(), timeout)?.attachment;
+    ensure!(own.state == AttachmentState::Active, elsewhere());
     let copied = copy(own.uri.replacen(&own.id, &[&own.id, AttachmentId::ALONE].concat(), 1));
     if volume.gateway.is_none() {
         client.detach(name, false, timeout)?;
@@ -192,13 +207,28 @@ pub fn export(
 }
 
 /// Every byte of the disk, to standard output.
-fn pour(uri: &str, timeout: Duration) -> Result<()> {
-    let (mut out, disk) = (binary_stdout()?, holdfast_nbd::client::Client::connect(&uri.parse()?)?);
-    let (size, mut progress) = (disk.info().size, progress_bar()?);
-    Pipeline::new(disk, timeout).read_all(|offset, data| {
-        progress(offset as f64 * 100.0 / size as f64);
-        out.write_all(&data).context("cannot write the image")
-    })
+fn pour(uri: &str, is_snapshot: bool, timeout: Duration) -> Result<()> {
+    let (mut out, uri, mut progress) = (binary_stdout()?, uri.parse()?, progress_bar()?);
+    let (mut done, mut heard_at) = (0, None);
+    loop {
+        let poured = nbd::Client::connect(&uri).map_err(Into::into).and_then(|disk| {
+            let size = disk.info().size;
+            heard_at.get_or_insert_with(Instant::now);
+            Pipeline::new(disk, timeout).read_from(done, |data| {
+                out.write_all(&data).context("cannot write the image")?;
+                (done, heard_at) = (done + data.len() as u64, Some(Instant::now()));
+                progress(done as f64 * 100.0 / size as f64);
+                Ok(())
+            })
+        });
+        let Err(why) = poured else { return out.flush().context("cannot write the image") };
+        let is_cut_off = why.is::<nbd::Error>()
+            || why.downcast_ref::<nbd::Failure>().is_some_and(|it| it.errno == Errno::Shutdown);
+        if !is_snapshot || !is_cut_off || heard_at.is_none_or(|it| it.elapsed() >= timeout) {
+            return Err(why);
+        }
+        std::thread::sleep(RECONNECT_AFTER);
+    }
 }
 
 pub fn progress_bar() -> Result<impl FnMut(f64)> {

@@ -1,7 +1,6 @@
 //! `holdfast volume import`.
 //!
-//! Invariant: no guest is given a volume that holds part of an image. A new volume has another name until it is
-//! complete. One that is filled by comparing is held by a named attachment, which only a complete import gives back.
+//! Invariant: it calls a volume finished only if that holds the whole image, or all that it held before.
 
 use std::fs::File;
 use std::io::IsTerminal;
@@ -12,11 +11,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_block::BLOCK_BYTES;
 use holdfast_hypervisor::{Applied, Image, KeyFile, Source};
-use holdfast_manager::api::{AttachmentInfo, NewVolume, VolumeInfo, import_name};
+use holdfast_manager::api::{
+    AttachmentInfo, DEFAULT_PROJECT, NewVolume, Unfinished, VolumeInfo, import_name,
+};
+use holdfast_map::VolumeSpec;
 use holdfast_nbd::client as nbd;
 use holdfast_runtime::client::Client;
 
-use super::holds::{give_back, hold, last_try};
+use super::holds::{finishing, give_back, hold};
 use super::hypervisor::{FormatName, choose, parse_key_file};
 use super::images::{self, if_found};
 use super::project::Owner;
@@ -52,6 +54,7 @@ enum Input {
 
 impl Import {
     pub fn run(self, client: &Client, timeout: Duration, json: bool) -> Result<()> {
+        client.check_may_fill()?;
         let (input, name) = (self.open()?, &self.name);
         let new = NewVolume { name: name.clone(), ..self.owner.into() };
         let volume = match (input, self.overwrite) {
@@ -114,8 +117,7 @@ fn size_for(source: &Source) -> Result<u64> {
         .context("no volume is that large")
 }
 
-/// What an earlier try has left is used, if it was made in the same way and that try still holds it. Taking
-/// its hold makes it fail. Any other command could go on to name a volume in which this one has written.
+/// What an earlier try has left is used, if it was made in the same way. Taking its hold makes that try fail.
 fn create(
     client: &Client,
     source: Source,
@@ -127,25 +129,33 @@ fn create(
         bail!("a volume named {name:?} already exists; choose another name, or give --overwrite");
     }
     let new = NewVolume { size_bytes: size_for(&source)?, ..new };
+    // A restore always gives a serial number, and none that is given begins as this name does.
+    let serial = new.serial.clone().unwrap_or(format!("{unfinished:.*}", VolumeSpec::SERIAL_BYTES));
+    let project = new.project.as_deref().or((!client.is_confined()).then_some(DEFAULT_PROJECT));
     let is_alike = |it: &VolumeInfo| {
-        last_try(it).is_some()
-            && (it.size_bytes, &it.labels) == (new.size_bytes, &new.labels)
-            && it.project == new.project.as_deref().unwrap_or("default")
-            && new.serial.as_ref().is_none_or(|serial| *serial == it.serial)
+        it.unfinished == Some(Unfinished::New)
+            && (it.size_bytes, &it.labels, &it.serial) == (new.size_bytes, &new.labels, &serial)
+            && it.generation > 0
+            && project.is_none_or(|project| project == it.project)
     };
     let volume = match if_found(client.show(unfinished))?.filter(is_alike) {
         Some(volume) => volume,
         None => images::create_unfinished(client, new, timeout)?,
     };
     let own = client.about(&volume);
-    let filled = hold(&own, &volume, timeout).and_then(|held| copy(&own, source, &held, timeout));
-    filled.and_then(|()| Ok(client.rename(&volume, name)?)).with_context(|| {
+    let filled = hold(&own, &volume, timeout).and_then(|held| {
+        copy(source, &held.attachment, &mut Applied::default())?;
+        give_back(&own, &held.attachment, timeout)?;
+        Ok(client.finish(unfinished, &finishing(&held.volume, name, false))?)
+    });
+    filled.with_context(|| {
         format!("{name} is unfinished. Repeat the import to resume it, or delete {unfinished}")
     })
 }
 
 fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> Result<VolumeInfo> {
     let (volume, size) = (client.count_clients(name, timeout)?, size_for(&source)?);
+    // The managers refuse the hold too, but only after the volume has been detached for it.
     ensure!(
         !volume.protected,
         "{name} is protected; if you mean this, first run `holdfast volume unprotect {name}`"
@@ -160,24 +170,32 @@ fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> 
         "{sizes}. If it is the right one, first run `holdfast volume resize {name} --size {size}`"
     );
     let client = client.about(&volume);
-    let own = hold(&client, &volume, timeout)?;
-    copy(&client, source, &own, timeout).with_context(|| {
-        format!(
-            "{name} may hold part of the image, so nothing can attach it. Repeat the import to resume it. To give \
-             up, run `holdfast volume release {}`, and roll back to a snapshot",
-            own.id
-        )
-    })?;
-    Ok(client.show(name)?)
+    let (held, mut applied) = (hold(&client, &volume, timeout)?, Applied::default());
+    let was_whole = volume.unfinished.is_none() && held.volume.generation == volume.generation + 1;
+    let finish = || {
+        give_back(&client, &held.attachment, timeout)?;
+        anyhow::Ok(client.finish(name, &finishing(&held.volume, name, false))?)
+    };
+    match copy(source, &held.attachment, &mut applied) {
+        Err(why) if was_whole && applied == Applied::default() && finish().is_ok() => {
+            Err(why.context(format!("{name} is unchanged, and is left detached")))
+        }
+        copied => copied.and_then(|()| finish()).with_context(|| {
+            format!(
+                "{name} may hold part of the image, so nothing can attach it. Repeat the import to resume it. To \
+                 give up, run `holdfast volume release {}`, and roll back to a snapshot",
+                held.attachment.id
+            )
+        }),
+    }
 }
 
-/// Gives the volume back if it succeeds.
-fn copy(client: &Client, source: Source, own: &AttachmentInfo, timeout: Duration) -> Result<()> {
+fn copy(source: Source, own: &AttachmentInfo, applied: &mut Applied) -> Result<()> {
     let volume = nbd::Client::connect(&own.uri.parse()?).with_context(|| {
         format!("cannot open it on gateway {}, which must be this machine's", own.gateway)
     })?;
-    let Applied { written_bytes, zeroed_bytes } =
-        holdfast_hypervisor::apply(source, volume, images::progress_bar()?)?;
+    holdfast_hypervisor::apply(source, volume, applied, images::progress_bar()?)?;
+    let Applied { written_bytes, zeroed_bytes } = *applied;
     eprintln!("Wrote {} and zeroed {}", format_size(written_bytes), format_size(zeroed_bytes));
-    give_back(client, own, timeout)
+    Ok(())
 }

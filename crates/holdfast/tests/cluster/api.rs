@@ -228,6 +228,16 @@ fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
     api.ask("listSlowCommits", db, Value::Null)?;
     api.ask("checkDelete", &["copy"], Value::Null)?;
     api.ask("rollBack", then, json!({"token": 4}))?;
+    let part = api.ask(
+        "createVolume",
+        &[],
+        json!({"name": "_importing.part", "size_bytes": 4096, "token": 9}),
+    )?;
+    api.ask(
+        "finishVolume",
+        &["_importing.part"],
+        json!({"id": part["id"], "generation": 0, "name": "part"}),
+    )?;
     api.ask("renameVolume", &["copy"], json!({"id": clone["id"], "to": "twin"}))?;
     let id = |thing: &Value| format!("id={}", thing["id"].to_string().trim_matches('"'));
     api.ask("deleteVolume", &["twin", &id(&clone)], Value::Null)?;

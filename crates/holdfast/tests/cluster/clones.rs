@@ -140,3 +140,21 @@ fn flattening_goes_on_after_everything_loses_power() -> Result<()> {
     expect_at(&mut open(&cluster, "copy")?, 0, &data)?;
     cluster.finish()
 }
+
+#[test]
+fn a_clone_that_is_asked_for_while_it_is_flattened_stays_attached() -> Result<()> {
+    let (mut cluster, _) = with_image()?;
+    cluster.run("volume clone base@gold copy")?;
+    // So it is sure to be unfinished.
+    cluster.kill(&["gateway1"])?;
+    for command in ["flatten", "uri"] {
+        refused(&mut cluster.command(&format!("volume {command} copy --timeout 1s")), "copy")?;
+    }
+    cluster.start(&["gateway1"])?;
+    eventually("its job to end", || {
+        Ok((!cluster.run("job list")?.contains("flatten")).then_some(()))
+    })?;
+    let copy = json(&cluster, "volume show copy")?;
+    assert!(copy["parents"][0].is_null() && copy["attachments"][0]["state"] == "active", "{copy}");
+    cluster.finish()
+}

@@ -22,7 +22,7 @@ fn qemu_img(cluster: &Cluster, arguments: &str) -> Result<String> {
 }
 
 /// The command, with a script in the place of its `qemu-img convert`. There `copy` is the real one.
-fn with_copy(cluster: &Cluster, arguments: &str, script: &str) -> Result<Command> {
+pub fn with_copy(cluster: &Cluster, arguments: &str, script: &str) -> Result<Command> {
     let (dir, path) = (cluster.dir().display(), std::env::var("PATH")?);
     let stand_in = format!(
         "#!/bin/bash -e
@@ -39,7 +39,7 @@ fn with_copy(cluster: &Cluster, arguments: &str, script: &str) -> Result<Command
     Ok(command)
 }
 
-fn names(cluster: &Cluster) -> Result<Vec<String>> {
+pub fn names(cluster: &Cluster) -> Result<Vec<String>> {
     let listed = json(cluster, "volume list")?;
     Ok(listed.as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap().into()).collect())
 }
@@ -91,7 +91,7 @@ fn nobody_writes_a_volume_while_it_is_exported() -> Result<()> {
     let write = format!("qemu-io -f raw -c 'write 0 4k' '{uri}'");
     // This reader stands for a slow copy. It prompts once it has opened the volume.
     let script = format!(
-        r#"coproc qemu-io -r -f raw "${{arguments[-2]}}"; read -n 1 <&${{COPROC[0]}}
+        r#"coproc qemu-io -r --image-opts "${{arguments[-2]}}"; read -n 1 <&${{COPROC[0]}}
         {write} 2>&1 | grep 'is copying it' >&2; echo quit >&${{COPROC[1]}}; wait; copy"#
     );
     shell::run(&mut with_copy(&cluster, "export disk out.raw", &script)?)?;
@@ -145,7 +145,7 @@ fn an_image_that_is_cut_or_changes_is_refused() -> Result<()> {
     for script in ["truncate -s 512K in.raw; copy", "copy; echo | dd of=in.raw conv=notrunc"] {
         refused(&mut with_copy(&cluster, "import in.raw disk", script)?, "in.raw changed")?;
     }
-    let script = "copy; holdfast volume detach _importing.disk --force; holdfast volume attach _importing.disk";
+    let script = "copy; holdfast volume detach _importing.disk --force";
     refused(&mut with_copy(&cluster, "import in.raw disk", script)?, "by force")?;
     assert_eq!(names(&cluster)?, [""; 0]);
     cluster.finish()
@@ -170,7 +170,8 @@ fn a_killed_import_has_no_name_and_its_repeat_frees_it() -> Result<()> {
     assert!(status.contains("not finished") && status.contains("_importing.disk"), "{status}");
 
     // It looks like an import that is still copying.
-    let mut writer = open(&cluster, "_importing.disk")?;
+    let held = json(&cluster, "volume show _importing.disk")?["uri"].take();
+    let mut writer = connect(&held.as_str().unwrap().parse()?)?;
     save(&mut writer, &noise(2, MIB))?;
     refused(&mut volume(&cluster, "import in.raw disk"), "another import of disk")?;
     expect_at(&mut writer, 0, &noise(2, MIB))?;

@@ -11,7 +11,7 @@ use holdfast_campaign::{Cluster, eventually, shell};
 use crate::support::{MIB, expect_at, json, noise, open, refused, save, spec};
 
 /// In the cluster's folder. `same FILE NAME` compares an image with a volume or a snapshot.
-fn bash(cluster: &Cluster, script: &str) -> Command {
+pub fn bash(cluster: &Cluster, script: &str) -> Command {
     let same = r#"same() { qemu-img compare -q -f raw -F raw $1 "$($H volume uri $2)"; }"#;
     let mut command = Command::new("bash");
     command.args(["-ec", &format!("{same}\n{script}")]).current_dir(cluster.dir());
@@ -19,7 +19,7 @@ fn bash(cluster: &Cluster, script: &str) -> Command {
     command
 }
 
-fn says(cluster: &Cluster, script: &str, words: &str) -> Result<()> {
+pub fn says(cluster: &Cluster, script: &str, words: &str) -> Result<()> {
     let said = shell::run(&mut bash(cluster, &format!("{script} 2>&1")))?;
     assert!(said.contains(words), "`{script}` said: {said}");
     Ok(())
@@ -127,12 +127,12 @@ fn no_guest_has_a_volume_while_it_is_overwritten() -> Result<()> {
     })?;
     refused(&mut bash(&cluster, import), "another import")?;
     slow.kill().and_then(|()| slow.wait())?;
-    refused(&mut cluster.command("volume uri db"), "unfinished-import")?;
+    refused(&mut cluster.command("volume uri db"), "mixture")?;
     refused(
         &mut bash(&cluster, &import.replace("<in", "< <(head -c 9M in)")),
         "part of the image",
     )?;
-    refused(&mut cluster.command("volume uri db"), "unfinished-import")?;
+    refused(&mut cluster.command("volume uri db"), "mixture")?;
     says(&cluster, import, "Wrote 8M")?;
     expect_at(&mut open(&cluster, "db")?, 0, &new)?;
     eventually("no import to be listed", || {
@@ -182,7 +182,7 @@ fn a_slow_overwrite_takes_nothing_from_a_guest() -> Result<()> {
     at_each_step(
         10,
         "$H volume create $v --size 1M
-        $H volume import - $v --size 1M --overwrite </dev/null || sleep 0.5
+        cat b b | $H volume import - $v --size 1M --overwrite || sleep 0.5
         stop volume import - $v --size 1M --overwrite
         if $H volume import - $v --size 1M --overwrite <b && $H volume attach $v --holder vm; then
             go || true
@@ -195,15 +195,17 @@ fn a_slow_overwrite_takes_nothing_from_a_guest() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the intact volume stays held")]
-fn known_bug_an_overwrite_that_refuses_its_pipe_keeps_the_volume() {
-    let is_held = || {
-        let cluster = Cluster::up(spec())?;
-        cluster.run("volume create db --size 1M")?;
-        let import = "$H volume import - db --size 1M --overwrite </dev/null";
-        refused(&mut bash(&cluster, import), "ended after 0")?;
-        let is_held = json(&cluster, "volume show db")?.to_string().contains("unfinished-import/");
-        cluster.finish().map(|()| is_held)
-    };
-    assert!(!is_held().unwrap(), "the intact volume stays held");
+fn an_overwrite_that_has_written_nothing_leaves_the_volume_as_it_was() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("volume create db --size 1M")?;
+    let import = "$H volume import - db --size 1M --overwrite </dev/null";
+    refused(&mut bash(&cluster, import), "ended after 0")?;
+    cluster.run("volume uri db")?;
+    for import in [&import.replace("null", "urandom"), import] {
+        refused(&mut bash(&cluster, import), "part of the image")?;
+        refused(&mut cluster.command("volume uri db"), "mixture")?;
+    }
+    cluster.run("volume accept-partial db")?;
+    cluster.run("volume uri db")?;
+    cluster.finish()
 }

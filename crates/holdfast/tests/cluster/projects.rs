@@ -49,6 +49,7 @@ fn on_no_route_does_a_projects_credential_see_or_change_anything_outside_it() ->
         "NewVolume": {"name": "new", "size_bytes": 4096, "project": "secret"},
         "NewClone": {"name": "new"}, "NewSnapshot": {"name": "new"}, "Rename": {"id": volume["id"], "to": "new"},
         "Resize": {"size_bytes": 1 << 30}, "NewLimits": {"iops": 1}, "VolumeSettings": {"project": "acme"},
+        "Finish": {"id": volume["id"], "generation": 1, "name": "new"},
         "Attach": {"force": true}, "Detach": {"force": true},
     });
     let (_, document) = ask(&cluster, "GET /v1/openapi.json", Value::Null)?;

@@ -74,13 +74,17 @@ impl Pipeline {
         Ok(())
     }
 
-    /// Gives `take` every byte of the disk in order, with its offset.
-    pub fn read_all(mut self, mut take: impl FnMut(u64, Bytes) -> Result<()>) -> Result<()> {
-        let mut unread = 0..self.client.info().size;
+    /// Gives `take` every byte of the disk in order, from `start` on.
+    pub fn read_from(
+        mut self,
+        start: u64,
+        mut take: impl FnMut(Bytes) -> Result<()>,
+    ) -> Result<()> {
+        let mut unread = start..self.client.info().size;
         loop {
             while !self.is_full() && self.ask_to_read(&mut unread) {}
-            let Some((offset, data)) = self.next_data()? else { break };
-            take(offset, data)?;
+            let Some((_, data)) = self.next_data()? else { break };
+            take(data)?;
         }
         self.client.disconnect();
         Ok(())

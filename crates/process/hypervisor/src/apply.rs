@@ -1,6 +1,7 @@
 //! Making a volume the same as an image, whatever it held before.
 //!
-//! Invariant: only the blocks that differ are written. So a copy that was cut off needs no record of how far it
+//! Invariant: only the blocks that differ, or lie in a piece that cannot be read, are written.
+//! So a copy that was cut off needs no record of how far it
 //! got, and a later image takes only the space of its changes beside a snapshot of the earlier.
 
 use std::ops::Range;
@@ -12,13 +13,13 @@ use bytes::Bytes;
 use holdfast_nbd::client::Client;
 use holdfast_nbd::{Command, PREFERRED_BLOCK, Zeroing};
 
-use crate::remote::{self, REQUEST_BYTES};
+use crate::remote::{self, REQUEST_BYTES, SPAN_BYTES};
 use crate::source::{Piece, Source};
 
 const BLOCK: usize = PREFERRED_BLOCK as usize;
 const PIECES_READ_AHEAD: usize = 2;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Applied {
     pub written_bytes: u64,
     pub zeroed_bytes: u64,
@@ -32,10 +33,15 @@ enum Need {
 }
 
 /// The volume is as large as the image, rounded up to a block. It is durable once this succeeds.
-/// `progress` is given percentages.
-pub fn apply(source: Source, mut volume: Client, mut progress: impl FnMut(f64)) -> Result<Applied> {
+/// `applied` counts all that was sent, even if it fails. `progress` is given percentages.
+pub fn apply(
+    source: Source,
+    mut volume: Client,
+    applied: &mut Applied,
+    mut progress: impl FnMut(f64),
+) -> Result<()> {
     let (sender, pieces) = mpsc::sync_channel(PIECES_READ_AHEAD);
-    let (size, mut applied) = (source.size_bytes, Applied::default());
+    let size = source.size_bytes;
     // If the volume fails, nothing waits for this thread, which may be reading a silent pipe.
     let reader = thread::spawn(move || source.read(|piece| Ok(sender.send(piece)?)));
     for piece in pieces {
@@ -53,8 +59,7 @@ pub fn apply(source: Source, mut volume: Client, mut progress: impl FnMut(f64)) 
     }
     volume.flush().context("the volume failed")?;
     volume.disconnect();
-    reader.join().expect("reading does not panic").context("cannot read the image")?;
-    Ok(applied)
+    reader.join().expect("reading does not panic").context("cannot read the image")
 }
 
 impl Applied {
@@ -70,7 +75,12 @@ impl Applied {
 
     fn zero(&mut self, volume: &mut Client, mut range: Range<u64>) -> Result<()> {
         while !range.is_empty() {
-            let runs = remote::take_data_runs(volume, &mut range)?;
+            let runs = remote::if_readable(remote::take_data_runs(volume, &mut range))?;
+            let runs = runs.unwrap_or_else(|| {
+                let unmapped = range.start..range.end.min(range.start + SPAN_BYTES);
+                range.start = unmapped.end;
+                vec![unmapped]
+            });
             remote::call_all(volume, runs.into_iter().map(|run| self.zeroing(run)))?;
         }
         Ok(())
@@ -78,13 +88,14 @@ impl Applied {
 
     fn write(&mut self, volume: &mut Client, mut offset: u64, mut data: Vec<u8>) -> Result<()> {
         data.resize(data.len().next_multiple_of(BLOCK), 0);
-        let before = remote::read(volume, offset..offset + data.len() as u64)?;
-        let need = |(new, old): (&[u8], &[u8])| match new {
-            _ if new == old => Need::Nothing,
+        let before = remote::if_readable(remote::read(volume, offset..offset + data.len() as u64))?;
+        let mut before = before.iter().flat_map(|it| it.chunks(BLOCK));
+        let need = |new: &[u8]| match new {
+            _ if before.next() == Some(new) => Need::Nothing,
             _ if new == [0; BLOCK] => Need::Zeros,
             _ => Need::Data,
         };
-        let needs = Vec::from_iter(data.chunks(BLOCK).zip(before.chunks(BLOCK)).map(need));
+        let needs = Vec::from_iter(data.chunks(BLOCK).map(need));
         let (mut rest, mut commands) = (Bytes::from(data), Vec::new());
         for run in needs.chunks(REQUEST_BYTES as usize / BLOCK).flat_map(|it| it.chunk_by(Need::eq))
         {

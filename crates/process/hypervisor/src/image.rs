@@ -1,28 +1,22 @@
-//! Copying between image files and volumes, with `qemu-img`.
+//! Image files, and copying one to a new volume.
 //!
-//! Invariant: a copy that reports success is durable, an export never replaces a file, and an
-//! import reads no file but the one that was named, which was whole and did not change meanwhile.
+//! Invariant: a copy that reports success is durable and exact. It has read no file but the one that was named,
+//! which was whole, and read the same twice.
 
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Read, Seek};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
-use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_nbd::client::{Client, Uri};
-use rustix::process::{Pid, Signal, kill_process};
-use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::flag::register_conditional_default;
-use signal_hook::iterator::Signals;
 
-use crate::{KeyFile, qcow2};
+use crate::disk::nbd_options;
+use crate::pinned::Pinned;
+use crate::{Passphrase, luks, qcow2, qemu_img};
 
-pub(crate) const NO_QEMU_IMG: &str = "cannot run qemu-img; on Debian, install qemu-utils";
 const NO_QEMU_NBD: &str = "cannot run qemu-nbd; on Debian, install qemu-utils";
-/// Of `qemu-img check`, for clusters that only waste space, as after a crash.
+/// Of `qemu-img check`. A crash leaves such clusters, and so does the loss of a table.
 const ONLY_LEAKS: i32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +26,7 @@ pub enum Format {
 }
 
 impl Format {
-    fn name(self) -> &'static str {
+    pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Raw => "raw",
             Self::Qcow2 => "qcow2",
@@ -51,72 +45,97 @@ impl Format {
 
 /// A file that is fit to be imported.
 pub struct Image {
-    path: PathBuf,
+    name: String,
+    pinned: Pinned,
+    is_device: bool,
     format: Format,
     /// From before it was first read.
     stamp: Stamp,
     pub size_bytes: u64,
 }
 
-/// It changes when a file is written to, cut or replaced.
+/// It changes when a file is cut, or written to other than through a mapping.
 #[derive(PartialEq)]
 struct Stamp {
-    inode: (u64, u64),
     length: u64,
     changed_at: (i64, i64),
 }
 
 impl Stamp {
-    fn of(path: &Path) -> Result<Self> {
-        let it = fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let (inode, changed_at) = ((it.dev(), it.ino()), (it.ctime(), it.ctime_nsec()));
-        Ok(Self { inode, length: it.len(), changed_at })
+    fn of(file: &File) -> Result<Self> {
+        let it = file.metadata()?;
+        Ok(Self { length: it.len(), changed_at: (it.ctime(), it.ctime_nsec()) })
     }
 }
 
 impl Image {
     pub fn open(path: &Path, format: Format) -> Result<Self> {
-        // An absolute path cannot be taken for an option or a protocol.
-        let path = std::path::absolute(path)?;
-        let stamp = Stamp::of(&path)?;
-        let mut command = Command::new("qemu-img");
-        command.args(["info", "--output=json", "-f", format.name()]).arg(&path);
-        let output = command.output().context(NO_QEMU_IMG)?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-        let info: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+        let name = path.display().to_string();
+        let pinned = File::open(path).and_then(Pinned::new);
+        let pinned = pinned.with_context(|| format!("cannot read {name}"))?;
+        let stamp = Stamp::of(&pinned.file)?;
+        let info = ["info", "--output=json", "-f", format.name(), &pinned.path];
+        let info = qemu_img::output(&mut qemu_img::command(info));
+        let info = info.map_err(|why| anyhow!(format!("{why:#}").replace(&pinned.path, &name)))?;
+        let info: serde_json::Value = serde_json::from_slice(&info)?;
+        let details = &info["format-specific"]["data"];
         ensure!(
-            info["backing-filename"].is_null()
-                && info["format-specific"]["data"]["data-file"].is_null(),
-            "{} refers to another file. If you trust it, first make it whole with `qemu-img convert`",
-            path.display()
+            info["backing-filename"].is_null() && details["data-file"].is_null(),
+            "{name} refers to another file. If you trust it, first make it whole with `qemu-img convert`"
         );
         let size_bytes = info["virtual-size"].as_u64().context("qemu-img gave no size")?;
+        ensure!(size_bytes > 0, "{name} is an image of 0 bytes");
         if format == Format::Qcow2 {
-            check_qcow2(&path)?;
+            check_qcow2(&name, &pinned, details["corrupt"] == true)?;
         }
-        Ok(Self { path, format, stamp, size_bytes })
+        let is_device = pinned.file.metadata()?.file_type().is_block_device();
+        Ok(Self { name, pinned, is_device, format, stamp, size_bytes })
     }
 
     /// The volume must never have been written, since zeros are skipped unless they are to be encrypted.
     pub fn import(
         &self,
         volume: &Uri,
-        key: Option<&KeyFile>,
-        progress: impl FnMut(f64),
+        key: Option<&Passphrase>,
+        mut progress: impl FnMut(f64),
     ) -> Result<()> {
-        let mut command = convert(self.format);
-        command.args(["-n", "-W", "-t", "writeback"]).arg(&self.path);
-        match key {
-            Some(key) => key.format(volume).map(|()| command.args(key.target(volume)))?,
-            None => command.args(["-O", "raw", "--target-is-zero", &volume.to_string()]),
+        let (image, object) = (self.options(), key.map(Passphrase::object));
+        let mut command = qemu_img::command(["convert", "-p", "-n", "-W", "-t", "writeback"]);
+        command.args(["--image-opts", &image]);
+        let options = match key {
+            Some(key) => {
+                key.format(volume)?;
+                let options = luks::options(volume);
+                command.args([
+                    "--object",
+                    &key.object(),
+                    "--target-image-opts",
+                    &options.join(","),
+                ]);
+                options
+            }
+            None => {
+                command.args(["-O", "raw", "--target-is-zero", &volume.to_string()]);
+                [vec!["driver=nbd".to_owned()], nbd_options(volume)].concat()
+            }
         };
-        follow(&mut command, progress)?;
-        self.check_unchanged()?;
+        qemu_img::copy(&mut command, |it| progress(it / 2.0))?;
         // qemu-img does not report a failure of its last flush. Ours covers every connection.
-        let mut client = Client::connect(volume)?;
+        let mut client = Client::connect(volume)
+            .context("the volume was detached by force, or its gateway has stopped")?;
         client.flush()?;
         client.disconnect();
-        Ok(())
+        // The rest of an encrypted volume reads as noise.
+        let copy = format!("driver=raw,size={},file.{}", self.size_bytes, options.join(",file."));
+        let progress = |it| progress(50.0 + it / 2.0);
+        self.check_unchanged(qemu_img::are_same([&image, &copy], object.as_deref(), progress)?)
+    }
+
+    /// A device's cache would hide what a file system, or another machine, writes to it.
+    pub(crate) fn options(&self) -> String {
+        let driver = if self.is_device { "host_device,file.cache.direct=on" } else { "file" };
+        let (format, path) = (self.format.name(), &self.pinned.path);
+        format!("driver={format},file.filename={path},file.driver={driver}")
     }
 
     /// Has `qemu-nbd` serve it to one client. That ends when the client hangs up.
@@ -124,84 +143,44 @@ impl Image {
         let folder = tempfile::tempdir()?;
         let socket = folder.path().join("image.sock");
         let mut command = Command::new("qemu-nbd");
-        command.args(["--fork", "--read-only", "-f", self.format.name(), "--socket"]);
-        let started = command.arg(&socket).arg(&self.path).status();
-        ensure!(started.context(NO_QEMU_NBD)?.success(), "cannot read {}", self.path.display());
+        command.args(["--fork", "--read-only", "--image-opts", "--socket"]);
+        let started = command.arg(&socket).arg(self.options()).status();
+        ensure!(started.context(NO_QEMU_NBD)?.success(), "cannot read {}", self.name);
         Ok(Client::connect(&format!("nbd+unix:///?socket={}", socket.display()).parse()?)?)
     }
 
-    pub(crate) fn check_unchanged(&self) -> Result<()> {
-        ensure!(
-            Stamp::of(&self.path)? == self.stamp,
-            "{} changed while it was being read. Wait for whatever is writing it, and try again",
-            self.path.display()
-        );
-        Ok(())
+    /// Two readings can agree on a file that was cut, or written to, after it was checked.
+    pub(crate) fn check_unchanged(&self, reads_the_same: bool) -> Result<()> {
+        let is_untouched = Stamp::of(&self.pinned.file)? == self.stamp;
+        check_steady(&self.name, reads_the_same && is_untouched)
     }
 }
 
-fn check_qcow2(path: &Path) -> Result<()> {
-    let name = path.display();
-    let is_whole = File::open(path).and_then(|file| qcow2::is_whole(&file));
-    let is_whole = is_whole.with_context(|| format!("cannot read {name}"))?;
-    ensure!(is_whole, "{name} is cut short: part of its data lies beyond its end. Copy it again");
-    let mut command = Command::new("qemu-img");
-    command.args(["check", "-f", "qcow2"]).arg(path).stdout(Stdio::null()).stderr(Stdio::null());
+pub(crate) fn check_steady(name: &str, is_steady: bool) -> Result<()> {
     ensure!(
-        matches!(command.status().context(NO_QEMU_IMG)?.code(), Some(0 | ONLY_LEAKS)),
-        "{name} is damaged; `qemu-img check` says how. Copy it again. If there is no other, \
-         `qemu-img check -r all` on a copy of it saves what it can"
+        is_steady,
+        "{name} changed while it was being read. Stop whatever is writing it, or import a snapshot of it"
     );
     Ok(())
 }
 
-/// The file appears only once it is complete.
-pub fn export(volume: &Uri, path: &Path, format: Format, progress: impl FnMut(f64)) -> Result<()> {
-    let path = std::path::absolute(path)?;
-    ensure!(!path.exists(), "{} exists. Remove it, or choose another name", path.display());
-    let folder = path.parent().context("that is no file's name")?;
-    let partial = tempfile::Builder::new().prefix(".holdfast-export-").tempfile_in(folder);
-    let partial = partial.with_context(|| format!("cannot write in {}", folder.display()))?;
-    let mut command = convert(Format::Raw);
-    follow(command.args(["-O", format.name(), &volume.to_string()]).arg(partial.path()), progress)?;
-    partial.as_file().sync_all()?;
-    partial.persist_noclobber(&path)?;
-    Ok(File::open(folder)?.sync_all()?)
-}
-
-fn convert(from: Format) -> Command {
-    let mut command = Command::new("qemu-img");
-    command.args(["convert", "-p", "-f", from.name()]);
-    command
-}
-
-/// Runs a conversion, which prints `(12.34/100%)\r` as it goes. `progress` is given percentages.
-/// Meanwhile Ctrl-C ends only the conversion, so that the caller can clear up.
-fn follow(command: &mut Command, mut progress: impl FnMut(f64)) -> Result<()> {
-    let mut errors = tempfile::tempfile()?;
-    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors.try_clone()?);
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
-    let mut child = command.spawn().context(NO_QEMU_IMG)?;
-    let reports = BufReader::new(child.stdout.take().expect("it was piped")).split(b'\r');
-    let (pid, watching) = (Pid::from_child(&child), signals.handle());
-    thread::scope(|scope| {
-        scope.spawn(|| signals.forever().for_each(|_| _ = kill_process(pid, Signal::KILL)));
-        reports.map_while(Result::ok).filter_map(|report| percent(&report)).for_each(&mut progress);
-        watching.close();
-    });
-    for signal in [SIGINT, SIGTERM] {
-        register_conditional_default(signal, Arc::new(true.into()))?;
-    }
-    let status = child.wait()?;
-    let mut message = String::new();
-    errors.rewind()?;
-    errors.read_to_string(&mut message)?;
-    ensure!(status.success(), "the copy failed ({status}): {}", message.trim());
+fn check_qcow2(name: &str, pinned: &Pinned, is_flagged: bool) -> Result<()> {
+    let is_whole = qcow2::is_whole(&pinned.file).with_context(|| format!("cannot read {name}"))?;
+    ensure!(is_whole, "{name} is cut short: part of its data lies beyond its end. Copy it again");
+    let mut command = qemu_img::command(["check", "-f", "qcow2", &pinned.path]);
+    command.stdout(Stdio::null()).stderr(Stdio::null());
+    let verdict = command.status().context(qemu_img::MISSING)?.code();
+    ensure!(
+        verdict != Some(ONLY_LEAKS) || is_flagged,
+        "{name} has clusters that none of its tables points to, so it may have lost a table. Copy it again. If \
+         you know that only a crash has touched it, mend a copy of it with `qemu-img check -r leaks`"
+    );
+    ensure!(
+        verdict == Some(0) && !is_flagged,
+        "{name} is damaged, as `qemu-img check` or `info` shows. Copy it again. If there is no other, or \
+         only a crash has touched it, `qemu-img check -r all` on a copy of it saves what it can"
+    );
     Ok(())
-}
-
-fn percent(report: &[u8]) -> Option<f64> {
-    str::from_utf8(report).ok()?.trim().strip_prefix('(')?.strip_suffix("/100%)")?.parse().ok()
 }
 
 #[cfg(test)]
@@ -289,8 +268,16 @@ mod tests {
     }
 
     #[test]
-    fn progress_is_understood() {
-        assert_eq!(super::percent(b"    (12.50/100%)"), Some(12.5));
-        assert_eq!(super::percent(b"\n"), None);
+    fn one_that_has_lost_a_table_or_is_flagged_as_corrupt_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("disk.qcow2");
+        // The fifth cluster is its only second-level table, and byte 79 has the flag.
+        for (at, bytes, words) in [(4 << 16, &[0; 4096][..], "-r leaks"), (79, &[2], "-r all")] {
+            make_qcow2(&path, "compat=1.1", "128k 128k").write_all_at(bytes, at).unwrap();
+            assert!(complaint(&path).contains(words), "{words}");
+            qemu_img::output(qemu_img::command(["check"]).args(words.split(' ')).arg(&path))
+                .unwrap();
+            assert_eq!(complaint(&path), "");
+        }
     }
 }

@@ -5,17 +5,21 @@
 mod apply;
 mod disk;
 mod domain;
+mod export;
 mod image;
 mod luks;
 mod monitor;
+mod pinned;
 mod qcow2;
+mod qemu_img;
 mod remote;
 mod source;
 
 pub use apply::{Applied, apply};
 pub use disk::{Connection, Disk};
 pub use domain::{SocketDisk, socket_disks};
-pub use image::{Format, Image, export};
-pub use luks::{KeyFile, LUKS_HEADER_BYTES};
+pub use export::export;
+pub use image::{Format, Image};
+pub use luks::{KeyFile, LUKS_HEADER_BYTES, Passphrase};
 pub use monitor::{Monitor, RunningDisk};
 pub use source::Source;

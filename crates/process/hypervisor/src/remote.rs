@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use holdfast_nbd::client::{Answer, Client, Error};
-use holdfast_nbd::{Command, Extent};
+use holdfast_nbd::{Command, Errno, Extent};
 
 pub const REQUEST_BYTES: u64 = 256 << 10;
 /// The most that is asked about, or zeroed, at once.
-const SPAN_BYTES: u64 = 1 << 30;
+pub const SPAN_BYTES: u64 = 1 << 30;
 /// For each answer.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -19,15 +19,23 @@ pub fn parts(range: Range<u64>, bytes: u64) -> impl Iterator<Item = Range<u64>> 
     range.clone().step_by(bytes as usize).map(move |start| start..range.end.min(start + bytes))
 }
 
-/// The answers are in the order of the commands.
+/// The answers are in the order of the commands. After a command's failure, the connection can still be used.
 pub fn call_all(disk: &mut Client, commands: impl Iterator<Item = Command>) -> Result<Vec<Answer>> {
     (0..).zip(commands).for_each(|(cookie, command)| disk.submit(cookie, command));
-    let mut answers = vec![Answer::Done; disk.in_flight()];
+    let mut answers = vec![Ok(Answer::Done); disk.in_flight()];
     while disk.in_flight() > 0 {
         let done = disk.wait(PATIENCE)?.ok_or(Error::TimedOut)?;
-        answers[done.cookie as usize] = done.result?;
+        answers[done.cookie as usize] = done.result;
     }
-    Ok(answers)
+    Ok(Result::from_iter(answers).map_err(Error::Failed)?)
+}
+
+/// `None` if the disk has answered with an I/O error.
+pub fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome.as_ref().map_err(|why| why.downcast_ref()) {
+        Err(Some(Error::Failed(failure))) if failure.errno == Errno::Io => Ok(None),
+        _ => outcome.map(Some),
+    }
 }
 
 pub fn read(disk: &mut Client, range: Range<u64>) -> Result<Vec<u8>> {

@@ -43,6 +43,9 @@ pub struct AttachmentInfo {
     pub clients: u32,
     /// It has a client over TCP, or one has left without a goodbye.
     pub has_remote_clients: bool,
+    /// Its connections over TCP that are open now.
+    #[serde(default)]
+    pub remote_clients: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

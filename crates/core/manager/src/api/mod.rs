@@ -19,6 +19,7 @@ mod slow_commits;
 mod snapshots;
 mod status;
 mod trash;
+mod unfinished;
 mod upgrades;
 mod volumes;
 
@@ -52,6 +53,7 @@ pub use status::{
     Severity, Status,
 };
 pub use trash::{TrashInfo, TrashListing, TrashRequest};
+pub use unfinished::{FILLER, Finish, Unfinished};
 pub use upgrades::{FinishUpgrade, ProcessBuild, UpgradeStatus};
 pub use volumes::{Listing, VolumeSettings, VolumeUse};
 
@@ -86,6 +88,11 @@ pub enum Request {
         name: String,
         id: VolumeId,
         to: String,
+    },
+    /// Says that an unfinished volume, which is detached, has all of its image.
+    Finish {
+        name: String,
+        how: Finish,
     },
     Set {
         name: String,
@@ -322,6 +329,7 @@ impl Request {
             | Self::Detach { name, .. }
             | Self::CancelFlatten { name }
             | Self::Flatten { name } => Some(name),
+            Self::Finish { name, how } => Some(how.name.as_ref().unwrap_or(name)),
             Self::CreateSnapshot { snapshot, .. }
             | Self::CreateJointSnapshot { snapshot, .. }
             | Self::DeleteSnapshot { snapshot, .. }
@@ -408,6 +416,8 @@ pub struct VolumeInfo {
     /// In seconds since 1970. `null` for a volume that release 1 made.
     pub created_at: Option<u64>,
     pub protected: bool,
+    /// An import or a restore has begun to fill it. Until that is finished, it has no guest and gets no snapshot.
+    pub unfinished: Option<Unfinished>,
     pub size_bytes: u64,
     /// One copy of all that it and its snapshots hold, without what a clone reads of its parents. `null` until this
     /// manager has heard from all its groups.

@@ -46,6 +46,7 @@ fn target(request: &mut Request) -> Result<(Target<'_>, Option<&mut Option<Strin
         Clone { snapshot, clone } => {
             (Target::Volume(&snapshot.volume, None), Some(&mut clone.project))
         }
+        Finish { name, how } => (Target::Volume(name, Some(how.id)), None),
         Rename { name, id, .. } => (Target::Volume(name, Some(*id)), None),
         Delete { name, id, .. } | MoveToTrash { name, id, .. } => (Target::Volume(name, *id), None),
         Show { name }
@@ -96,6 +97,7 @@ fn check_new_name(own: &str, request: &Request) -> Result<(), Error> {
         Request::Create(NewVolume { name, .. })
         | Request::Clone { clone: NewClone { name, .. }, .. }
         | Request::Rename { to: name, .. }
+        | Request::Finish { how: crate::api::Finish { name: Some(name), .. }, .. }
         | Request::Job(JobRequest::Begin { job: NewJob::Rename { to: name, .. }, .. })
         | Request::Trash(TrashRequest::Undelete { name: Some(name), .. }) => name,
         _ => return Ok(()),

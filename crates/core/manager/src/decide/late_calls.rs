@@ -44,6 +44,8 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Rename { name, to, .. } => {
             [of_volume(map, name, &[Attachment]), vec![Topic::name(to)]].concat()
         }
+        // It names the volume and its generation.
+        Request::Finish { how, .. } => Vec::from_iter(how.name.as_deref().map(Topic::name)),
         Request::Reconnect { name } | Request::Resize { name, .. } | Request::Grow { name, .. } => {
             of_volume(map, name, &[Size])
         }
@@ -53,6 +55,9 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Limit { name, .. } => of_volume(map, name, &[Limits]),
         Request::Attach { name, how } if how.holder.is_some() || how.from.is_some() => {
             of_volume(map, name, &[Attachment, Generation, OtherBegun, OtherEnded])
+        }
+        Request::Attach { name, how } if how.force => {
+            of_volume(map, name, &[Attachment, Generation, OtherBegun])
         }
         Request::Attach { name, .. } => of_volume(map, name, &[Attachment, Generation]),
         Request::Dismiss { name } => of_volume(map, name, &[Attachment, OtherBegun]),

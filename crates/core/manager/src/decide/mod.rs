@@ -39,6 +39,7 @@ pub mod starts;
 pub mod tenancy;
 mod tokens;
 pub mod trash;
+pub mod unfinished;
 pub mod usage;
 pub mod volumes;
 

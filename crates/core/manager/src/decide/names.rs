@@ -9,10 +9,7 @@ use twox_hash::XxHash3_64;
 use super::{Step, checks, layers, volumes};
 use crate::LONGEST_NAME;
 use crate::api::{Error, ErrorKind};
-use crate::mirror::{Edit, Mirror, Record, VolumeRecord};
-
-/// No release has let a user's name begin like this.
-const IMPORTING: &str = "_importing";
+use crate::mirror::{Edit, IMPORTING, Mirror, Record, VolumeRecord};
 
 /// What the volume that is to become `name` is called until it is complete.
 pub fn import_name(name: &str) -> Result<String, Error> {
@@ -46,9 +43,17 @@ pub fn rename<'a>(
     (name, id): (&str, VolumeId),
     to: &str,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
+    change(map, find_either(map, (name, id), to)?, to)
+}
+
+/// An earlier try may have given it the new name.
+pub fn find_either<'a>(
+    map: &'a Mirror,
+    (name, id): (&str, VolumeId),
+    to: &str,
+) -> Result<&'a VolumeRecord, Error> {
     let volume = map.volumes.get(&id).filter(|it| [name, to].contains(&it.spec.name.as_str()));
-    let volume = volume.filter(|it| it.trashed.is_none()).ok_or_else(|| no_such_pair(name, id))?;
-    change(map, volume, to)
+    volume.filter(|it| it.trashed.is_none()).ok_or_else(|| no_such_pair(name, id))
 }
 
 pub fn change<'a>(

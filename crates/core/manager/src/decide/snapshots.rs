@@ -13,7 +13,7 @@ use crate::api::{
     Error, ErrorKind, ExportInfo, Listing, SnapshotInfo, SnapshotName, SnapshotState,
 };
 use crate::fleet::View;
-use crate::mirror::{Edit, Mirror, Record, Snapshot, SnapshotKind, VolumeRecord};
+use crate::mirror::{Edit, MIXTURE, Mirror, Record, Snapshot, SnapshotKind, VolumeRecord};
 
 /// A volume and all its pages are deleted in one transaction, which etcd limits to 128 keys.
 const MOST_SNAPSHOTS: usize = 1000;
@@ -163,7 +163,8 @@ pub fn rolled_back(
     let mut volume = volume.clone();
     let keep_seconds = if purges { 0 } else { map.project_of(&volume).trash_seconds };
     if keep_seconds > 0 {
-        let name = format!("before-rollback-{}", volume.spec.layer.0);
+        let mark = if volume.is_unfinished() { MIXTURE } else { "" };
+        let name = format!("{mark}before-rollback-{}", volume.spec.layer.0);
         let replaced = add(&mut volume, &name, token.stamp, unix_time).map_err(or_purge)?;
         trash::put_snapshot(replaced, unix_time, keep_seconds);
     }
@@ -179,6 +180,7 @@ pub fn rolled_back(
         let why = format!("{to} was taken after {MOST_RUNS} rollbacks {rest}");
         return Err(ErrorKind::Conflict.because(why));
     }
+    volume.mark_mixed(false);
     volume.generation += 1;
     volume.history.rollbacks.insert(0, token.stamp);
     volume.history.rollbacks.truncate(ROLLBACKS_REMEMBERED);

@@ -8,7 +8,7 @@ use holdfast_map::GatewayId;
 use super::{Step, checks, lookup, projects, volumes};
 use crate::api::{Error, ErrorKind, Labels, Listing, PAGE_ITEMS, VolumeSettings};
 use crate::fleet::View;
-use crate::mirror::{Record, Tenancy, VolumeRecord};
+use crate::mirror::{MIXED_LABEL, Record, Tenancy, VolumeRecord};
 
 const MOST_LABELS: usize = 32;
 const LONGEST_KEY: usize = 63;
@@ -39,7 +39,7 @@ pub fn set<'a>(
 ) -> Result<Step<&'a VolumeRecord>, Error> {
     let map = view.map;
     let volume = lookup::volume(map, name)?;
-    let mut tenancy = volume.tenancy.clone();
+    let mut tenancy = Tenancy { labels: volume.owners_labels(), ..volume.tenancy.clone() };
     tenancy.schedules.change(settings, view.fleet.unix_time)?;
     for (key, value) in &settings.labels {
         check_key(key)?;
@@ -49,6 +49,7 @@ pub fn set<'a>(
         };
     }
     check_labels(&tenancy.labels)?;
+    tenancy.labels.extend(volume.tenancy.labels.clone().remove_entry(MIXED_LABEL));
     tenancy.is_protected = settings.protected.unwrap_or(tenancy.is_protected);
     if let Some(project) = &settings.project {
         tenancy.project = projects::find(map, project)?.name;
@@ -87,6 +88,9 @@ pub fn check_unprotected(volume: &VolumeRecord) -> Result<(), Error> {
 }
 
 fn check_key(key: &str) -> Result<(), Error> {
+    if key == MIXED_LABEL {
+        return Err(ErrorKind::Invalid.because(format!("the label {key} is kept for the managers")));
+    }
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:/".contains(&byte);
     ((1..=LONGEST_KEY).contains(&key.len()) && key.bytes().all(is_plain)).then_some(()).ok_or_else(
         || {

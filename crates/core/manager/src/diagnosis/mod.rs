@@ -18,6 +18,7 @@ mod old_maps;
 mod paths;
 mod schedules;
 mod space;
+mod unfinished;
 mod waits;
 
 use holdfast_map::GroupRecord;
@@ -34,7 +35,7 @@ use crate::decide::attachments::gateways;
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
 use crate::decide::quorum::Quorum;
-use crate::decide::{affected, erasure, lookup, names, trash, volumes};
+use crate::decide::{affected, erasure, lookup, trash, volumes};
 use crate::fleet::View;
 use crate::mirror::{Refusal, Trashed};
 use crate::{COPIES, Config};
@@ -196,15 +197,7 @@ fn examine_volumes(view: View, status: &mut Status) {
         }
     }
     attachments::examine(view, status);
-    let all = view.map.volumes_by_name().map(|volume| &volume.spec.name);
-    let unfinished = Vec::from_iter(all.filter(|name| names::is_of_an_import(name)));
-    if !unfinished.is_empty() {
-        status.notes.push(format!(
-            "An import has not finished with {}. If it is no longer running, repeat it, or free the \
-             space with `holdfast volume delete`.",
-            some("volume", &unfinished)
-        ));
-    }
+    unfinished::examine(view, status);
     for (why, names) in failed {
         status.critical(format!("The guests of {} get errors.", some("volume", &names)), why);
     }

@@ -56,7 +56,7 @@ impl Scheduler {
         let is_changing = view.map.lock_on(Subject::Volume(volume.spec.id)).is_some();
         // A record that a rebuild missed can come back only if the volume is unchanged.
         let may_be_replaced = !volume.doubts.is_empty() && view.map.awaits_unsurveyed_drives();
-        if volume.trashed.is_some() || is_changing || may_be_replaced {
+        if volume.is_unfinished() || volume.trashed.is_some() || is_changing || may_be_replaced {
             return None;
         }
         let period = Duration::from_secs(schedule.every_seconds.get().into());

@@ -25,6 +25,7 @@ mod soundness;
 mod summaries;
 mod transitions;
 mod trash;
+mod unfinished;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +57,7 @@ pub use records::{
 };
 pub use soundness::{MOST_COUNTED, MOST_GROUPS, find_unsound};
 pub use trash::{TrashId, Trashed};
+pub use unfinished::{IMPORTING, MIXED_LABEL, MIXTURE};
 pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};
 
 use crate::etcd::{Change, Revision};

@@ -146,12 +146,11 @@ fn a_migration_ends_its_source_for_good() {
     assert_ne!(id_at(&mut world, "a"), source);
 }
 
-/// Its repeat found nothing to change, so only the handover shows that it is late.
+/// Only the handover shows that it is late.
 #[test]
 fn a_late_forced_attach_does_not_undo_a_handover() {
     let mut world = migrating();
     let seen = revision(&mut world);
-    world.call_as_of(0, attach("a", true), seen).unwrap();
     assert_eq!(hand_over(&mut world).gateway.unwrap(), "b");
     assert_eq!(world.call_as_of(1, attach("a", true), seen).unwrap_err().kind, ErrorKind::Outdated);
 }

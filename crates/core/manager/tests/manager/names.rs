@@ -31,14 +31,14 @@ fn it_needs_a_free_name_and_a_volume_that_no_gateway_serves() {
 #[test]
 fn one_that_is_stuck_keeps_the_name_and_outlives_its_manager_and_etcd() {
     let mut world = World::healthy(3, 6, 2);
-    let unfinished = world.volume(0, create("_importing.db", SIZE, 1));
-    world.catalogs.deaf_groups.extend(&unfinished.groups);
-    assert_waits(&mut world, rename(&unfinished, "db"));
+    let old = world.volume(0, create("old", SIZE, 1));
+    world.catalogs.deaf_groups.extend(&old.groups);
+    assert_waits(&mut world, rename(&old, "db"));
     assert_waits(&mut world, create("db", SIZE, 2));
     world.managers[0] = ManagerNode::new(world.now);
     world.catalogs.deaf_groups.clear();
     world.run(4);
-    assert_eq!(world.volume(1, rename(&unfinished, "db")).id, unfinished.id);
+    assert_eq!(world.volume(1, rename(&old, "db")).id, old.id);
     lose_etcd_and_managers(&mut world);
     world.run(4);
     rebuild(&mut world, 0, APPLY);

@@ -11,7 +11,7 @@ use crate::world::{World, assert_says};
 
 const START: u64 = 1_800_000_000;
 
-fn every(seconds: u32, keep: u16) -> Option<Option<Schedule>> {
+pub fn every(seconds: u32, keep: u16) -> Option<Option<Schedule>> {
     Some(Some(Schedule {
         every_seconds: seconds.try_into().unwrap(),
         keep: keep.try_into().unwrap(),
@@ -22,12 +22,12 @@ fn set(settings: VolumeSettings) -> Request {
     Request::Set { name: "db".into(), settings }
 }
 
-fn of_snapshots(snapshot_schedule: Option<Option<Schedule>>) -> Request {
+pub fn of_snapshots(snapshot_schedule: Option<Option<Schedule>>) -> Request {
     set(VolumeSettings { snapshot_schedule, ..Default::default() })
 }
 
 /// The first manager's clock is ahead by `skew`.
-fn pass(world: &mut World, seconds: std::ops::Range<u64>, skew: u64) {
+pub fn pass(world: &mut World, seconds: std::ops::Range<u64>, skew: u64) {
     for second in seconds {
         world.managers.iter_mut().for_each(|it| it.core.handle_clock(START + second));
         world.managers[0].core.handle_clock(START + second + skew);
@@ -35,14 +35,14 @@ fn pass(world: &mut World, seconds: std::ops::Range<u64>, skew: u64) {
     }
 }
 
-fn scheduled(keep: u16) -> World {
+pub fn scheduled(keep: u16) -> World {
     let mut world = world_with("db");
     pass(&mut world, 0..1, 0);
     run(&mut world, [take("db@auto-mine"), of_snapshots(every(60, keep))]);
     world
 }
 
-fn snapshots(world: &mut World) -> Vec<SnapshotInfo> {
+pub fn snapshots(world: &mut World) -> Vec<SnapshotInfo> {
     match world.call(0, Request::ListSnapshots { volume: "db".into() }) {
         Ok(Response::Snapshots(snapshots)) => snapshots,
         other => panic!("{other:?}"),

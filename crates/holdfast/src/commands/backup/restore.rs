@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use holdfast_backup::disk::Pipeline;
 use holdfast_backup::stream::Stream;
 use holdfast_backup::{Key, Origin, Repository, is_damage};
-use holdfast_manager::api::{NewVolume, VolumeInfo, VolumeSettings, import_name};
+use holdfast_manager::api::{NewVolume, Unfinished, VolumeInfo, VolumeSettings, import_name};
 use holdfast_map::RateLimits;
 use holdfast_nbd::BASE_ALLOCATION;
 use holdfast_runtime::client::Opening;
@@ -43,6 +43,7 @@ impl Target<'_> {
         let resumable = || {
             anyhow::Ok(if_found(client.show(&unfinished))?.filter(|it| {
                 (it.size_bytes, Some(&it.project)) == (new.size_bytes, new.project.as_ref())
+                    && it.unfinished == Some(Unfinished::New)
                     && it.labels.get(MARK_LABEL).is_some_and(|mark| backup.has_made(mark))
             }))
         };
@@ -77,8 +78,7 @@ impl Target<'_> {
         };
         let is_worth_keeping =
             |why: &anyhow::Error| !is_damage(why) && !matches!(resumable(), Ok(None));
-        let volume =
-            images::complete(client, (&volume, &self.name), *timeout, copy, is_worth_keeping)?;
+        let volume = images::complete(client, (&volume, &new), *timeout, copy, is_worth_keeping)?;
         announce(&from, &volume);
         Ok(volume)
     }

@@ -54,6 +54,7 @@ pub fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ),
         ("serial", Some(volume.serial)),
         ("state", Some(word(&volume.state))),
+        ("unfinished", volume.unfinished.map(|it| word(&it))),
         ("failure", volume.failure),
         ("gateway", volume.gateway),
         ("uri", volume.uri),

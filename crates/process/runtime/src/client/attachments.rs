@@ -153,7 +153,9 @@ impl Client {
         });
         // A hypervisor cannot ask for anything. It uses what an administrator gave it.
         let holds = from.is_none() && volume.gateway.as_ref() == Some(&here);
-        if own.is_some() && (holds || self.is_hypervisor()) {
+        // A flattening ends the attachment that it made, unless the managers hear that it is wanted.
+        let will_stay = holds && !(volume.flattening && self.may_attach());
+        if own.is_some() && volume.unfinished.is_none() && (will_stay || self.is_hypervisor()) {
             self.await_guests(volume, &here, timeout)
         } else if holder.is_some() || from.is_some() || volume.gateway.is_none() {
             self.attach_guest(name, Attach { holder, from, ..Attach::default() }, timeout)

@@ -14,6 +14,7 @@ mod projects;
 mod snapshots;
 mod trash;
 mod tunnel;
+mod unfinished;
 mod upgrades;
 mod workflows;
 

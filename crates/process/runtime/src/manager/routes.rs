@@ -176,6 +176,10 @@ fn volumes(api: &mut Routes) {
     let summary = "Give it another name. No gateway may be serving it or its snapshots";
     api.add("POST /v1/volumes/{volume}/rename", "renameVolume", summary, rename)
         .for_projects().takes::<Rename>().gives::<VolumeInfo>();
+    let finish = |core, Path(name), Json(how)| call(core, Call::Finish { name, how });
+    let summary = "Say that an unfinished one has all of its image, so that guests may have it. It must be detached";
+    api.add("POST /v1/volumes/{volume}/finish", "finishVolume", summary, finish)
+        .for_projects().takes::<api::Finish>().gives::<VolumeInfo>();
     let set = |core, Path(name), Json(settings)| call(core, Call::Set { name, settings });
     api.add("POST /v1/volumes/{volume}/settings", "setVolume", "Change its labels, protection, project or serial number", set)
         .for_projects().takes::<VolumeSettings>().gives::<VolumeInfo>();

@@ -6,7 +6,7 @@ use holdfast_map::{Attachment, AttachmentId, Leaving, Phase, Refusal, Role};
 
 use super::{Outcome, change, parse_id, with};
 use crate::api::{Attach, Error, ErrorKind};
-use crate::decide::{Step, checks, layers, lookup};
+use crate::decide::{Step, checks, layers, lookup, unfinished};
 use crate::mirror::{Mirror, VolumeRecord, Work};
 
 /// As for a host's name, which is what some platforms give.
@@ -30,7 +30,9 @@ pub fn attach<'a>(
     let cache = how.cache.unwrap_or(volume.spec.cache);
     let held = attachments.holder.as_ref();
     // Force may have promoted a named successor, whose guest must not then be deposed by a repeat.
-    if let Some(held) = held.filter(|it| how.force && it.gateway == new.gateway) {
+    let was_promoted = |it: &Attachment| it.since > 0 && !attachments.is_handed_over;
+    if let Some(held) = held.filter(|it| how.force && it.gateway == new.gateway && was_promoted(it))
+    {
         new.name = new.name.or(held.name.clone());
     }
     let is_same = |it: &Attachment| (it.gateway, &it.name) == (new.gateway, &new.name);
@@ -41,6 +43,9 @@ pub fn attach<'a>(
         if cache != volume.spec.cache {
             let why = format!("{name} is attached; detach it before changing its cache mode");
             return Err(ErrorKind::Conflict.because(why));
+        }
+        if let Some(alone) = attachments.dismissing().filter(|_| how.force) {
+            return Ok(change(map, volume, Some(alone)));
         }
         return offer(map, volume, new, serial);
     }
@@ -164,6 +169,9 @@ pub(super) fn refusal(volume: &VolumeRecord, why: Refusal) -> Error {
 
 /// For a caller that wants a volume which another has.
 pub(super) fn taken(map: &Mirror, volume: &VolumeRecord) -> Error {
+    if let Err(why) = unfinished::check_whole(volume) {
+        return why;
+    }
     let (name, gateway) = (&volume.spec.name, lookup::gateway_name(map, volume));
     let by_force = "with --force, which loses writes that were not flushed";
     ErrorKind::Conflict.because(match (volume.attachments.leaving, &volume.attachments.holder) {

@@ -83,6 +83,7 @@ fn describe(
         ready,
         current: report.is_some_and(|it| it.serial >= volume.attachments.serial),
         clients: report.map_or(0, |it| it.clients),
+        remote_clients: report.map_or(0, |it| it.remote_clients),
         has_remote_clients: attachment.has_remote_client
             || report.is_some_and(|it| it.remote_clients > 0),
     })
@@ -105,6 +106,7 @@ fn describe_deposed(
         ready: false,
         current: false,
         clients: 0,
+        remote_clients: 0,
         has_remote_clients: has_remote_client,
     })
 }

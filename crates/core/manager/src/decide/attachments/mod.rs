@@ -112,11 +112,10 @@ fn without_orphans(map: &Mirror, goes: impl Fn(&holdfast_map::Deposed) -> bool) 
 fn with(volume: &VolumeRecord, attachments: Attachments) -> VolumeRecord {
     let is_new =
         attachments.holder_id().is_some_and(|it| Some(it) != volume.attachments.holder_id());
-    VolumeRecord {
-        generation: volume.generation + u64::from(is_new),
-        attachments,
-        ..volume.clone()
-    }
+    let generation = volume.generation + u64::from(is_new);
+    let mut after = VolumeRecord { generation, attachments, ..volume.clone() };
+    after.mark_mixed(volume.is_mixed() || after.is_mixed());
+    after
 }
 
 /// `None` leaves the volume as it is.

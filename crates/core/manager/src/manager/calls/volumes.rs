@@ -3,7 +3,7 @@
 use super::{Call, done};
 use crate::Config;
 use crate::api::{Error, Request, Response};
-use crate::decide::{Step, affected, lookup, names, tenancy, trash, volumes};
+use crate::decide::{Step, affected, lookup, names, tenancy, trash, unfinished, volumes};
 use crate::fleet::View;
 
 pub fn decide(
@@ -27,6 +27,7 @@ pub fn decide(
         }
         Request::Show { name } => Step::Done(shown(lookup::volume(map, name)?)),
         Request::Rename { name, id, to } => names::rename(map, (name, *id), to)?.map(shown),
+        Request::Finish { name, how } => unfinished::finish(map, name, how)?.map(shown),
         Request::Set { name, settings } => tenancy::set(view, name, settings)?.map(shown),
         Request::Resize { name, size_bytes } => {
             volumes::resize(view, name, *size_bytes, None)?.map(shown)

@@ -1,0 +1,41 @@
+//! How a volume's record says that the volume is being filled.
+//!
+//! Invariant: release 2 can store each mark, so they hold before an upgrade is finished. No request can set or
+//! remove one, as it can other names and labels.
+
+use super::VolumeRecord;
+use crate::api::{FILLER, Labels};
+
+/// How a new volume's name begins. No release has let a user's begin so.
+pub const IMPORTING: &str = "_importing";
+/// Likewise the name of a snapshot in which a rollback has kept a mixture.
+pub const MIXTURE: &str = "_mixture.";
+/// The label of a volume that is being overwritten.
+pub const MIXED_LABEL: &str = "holdfast/half-overwritten";
+
+impl VolumeRecord {
+    pub fn is_unfinished(&self) -> bool {
+        self.spec.name.starts_with(IMPORTING) || self.is_mixed()
+    }
+
+    /// Release 2 left no mark but the holder's name.
+    pub fn is_mixed(&self) -> bool {
+        let holder = self.attachments.holder.as_ref().and_then(|it| it.name.as_ref());
+        self.tenancy.labels.contains_key(MIXED_LABEL)
+            || (holder.is_some_and(|it| it.starts_with(FILLER))
+                && !self.spec.name.starts_with(IMPORTING))
+    }
+
+    pub fn mark_mixed(&mut self, is_mixed: bool) {
+        match is_mixed {
+            true => self.tenancy.labels.insert(MIXED_LABEL.to_owned(), String::new()),
+            false => self.tenancy.labels.remove(MIXED_LABEL),
+        };
+    }
+
+    pub fn owners_labels(&self) -> Labels {
+        let mut labels = self.tenancy.labels.clone();
+        labels.remove(MIXED_LABEL);
+        labels
+    }
+}

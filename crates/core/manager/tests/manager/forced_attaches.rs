@@ -1,0 +1,24 @@
+//! A forced attach on the holder's own gateway.
+
+use holdfast_manager::api::AttachmentState::{Active, Deposed};
+use holdfast_manager::api::ErrorKind;
+
+use crate::attachments::{attach_for, detached, invite, migrating, states};
+use crate::late_calls::revision;
+use crate::volumes::attach;
+
+#[test]
+fn it_deposes_a_holder_that_it_does_not_name() {
+    let mut world = detached();
+    world.volume(0, attach_for("a", Some("vm"), None));
+    assert_eq!(states(&world.volume(0, attach("a", true))), [("a", Active), ("a", Deposed)]);
+}
+
+#[test]
+fn it_shuts_out_every_other_host_but_none_that_is_invited_later() {
+    let mut world = migrating();
+    let seen = revision(&mut world);
+    assert_eq!(states(&world.volume(0, attach("a", true))), [("a", Active), ("b", Deposed)]);
+    world.volume(0, invite("c"));
+    assert_eq!(world.call_as_of(0, attach("a", true), seen).unwrap_err().kind, ErrorKind::Outdated);
+}

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use holdfast_nbd::Extent;
 use holdfast_nbd::client::{Client, Uri};
 
 use crate::connection::Frontend;
@@ -21,8 +22,8 @@ use crate::{Error, Nanos, Problem, Report, VolumeReport, WatchedProcess, Workloa
 
 const MIB: u64 = 1 << 20;
 const SMALLEST_SPAN: u64 = 4 * MIB;
-/// Partition tables and the usual file systems all leave a mark within this much of the start.
-const INSPECTED_BYTES: u32 = 128 << 10;
+/// One question about holes covers at most this.
+const SURVEYED_BYTES: u64 = 1 << 30;
 /// Low enough that a thread is mostly idle, and so punctual.
 const COMMITS_S_PER_THREAD: f64 = 10_000.0;
 
@@ -179,11 +180,36 @@ fn inspect(uri: &Uri, setup: &Setup) -> Result<Ledger, Problem> {
     if info.read_only || !info.can_flush || info.size < SMALLEST_SPAN {
         return Err(Problem::Unfit);
     }
-    if !setup.force && !is_expendable(&client.read(0, INSPECTED_BYTES)?) {
+    let span = info.size.min(setup.span) / MIB * MIB;
+    if !setup.force && holds_data(&mut client, span)? {
         return Err(Problem::HoldsData);
     }
     client.disconnect();
-    Ok(Ledger::new(info.size.min(setup.span) / MIB * MIB))
+    Ok(Ledger::new(span))
+}
+
+/// Reads all of the span that the server does not know to be zeros.
+fn holds_data(client: &mut Client, span: u64) -> Result<bool, Problem> {
+    let (mut offset, step) = (0, client.info().maximum_payload.min(MIB as u32).into());
+    while offset < span {
+        let length = (span - offset).min(SURVEYED_BYTES) as u32;
+        let extents = client.info().can_block_status.then(|| client.block_status(offset, length));
+        let extents = extents.transpose()?.filter(|said| said.iter().any(|it| it.length > 0));
+        let extents = extents.unwrap_or_else(|| vec![Extent::data(length)]);
+        let mut end = offset;
+        for extent in extents {
+            end = span.min(end + u64::from(extent.length));
+            while offset < end && extent.flags & Extent::ZERO == 0 {
+                let length = (span - offset).min(step);
+                if !is_expendable(&client.read(offset, length as u32)?) {
+                    return Ok(true);
+                }
+                offset += length;
+            }
+            offset = offset.max(end);
+        }
+    }
+    Ok(false)
 }
 
 fn close_volume(Lane { link, traffic }: Lane<Guest>) -> VolumeReport {

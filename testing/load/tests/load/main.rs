@@ -178,7 +178,12 @@ fn a_server_that_never_returns_is_an_error() {
 #[test]
 fn somebody_elses_data_is_left_alone() {
     let server = Server::start(Fault::None);
-    server.disk().data[1080] = 0x53;
-    assert!(matches!(problem(Bench::open(vec![server.uri.clone()], setup())), Problem::HoldsData));
-    assert!(Bench::open(vec![server.uri.clone()], Setup { force: true, ..setup() }).is_ok());
+    let open = |force| Bench::open(vec![server.uri.clone()], Setup { force, ..setup() });
+    let span = open(false).unwrap().span() as usize;
+    for offset in [1080, 1 << 20, span - 1] {
+        server.disk().data[offset] = 0x53;
+        assert!(matches!(problem(open(false)), Problem::HoldsData));
+        assert!(open(true).is_ok());
+        server.disk().data[offset] = 0;
+    }
 }

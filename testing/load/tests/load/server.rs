@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use holdfast_nbd::client::Uri;
 use holdfast_nbd::server::{Event, Export, Limits, Request, Segment, Session};
-use holdfast_nbd::{Command, Errno};
+use holdfast_nbd::{Command, Errno, Extent};
 use tempfile::TempDir;
 
 pub const SIZE: u64 = 16 << 20;
@@ -94,6 +94,16 @@ impl Disk {
             (Command::Write { offset, data, .. }, _) => {
                 self.write(offset, &data)?;
                 session.reply_done(ticket);
+            }
+            (Command::Status { offset, length }, _) => {
+                // As a server may, it describes only a part of what was asked.
+                let runs =
+                    self.data[offset as usize..][..length as usize].chunks(64 << 10).take(40);
+                let extents = runs.map(|run| match run.iter().all(|&byte| byte == 0) {
+                    true => Extent::hole(run.len() as u32),
+                    false => Extent::data(run.len() as u32),
+                });
+                session.reply_extents(ticket, &[Vec::from_iter(extents)]);
             }
             (_, Fault::FailFlushes) => session.reply_error(ticket, Errno::Io, "the drive is gone"),
             _ => {

@@ -10,11 +10,12 @@ pub mod units;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;
+use std::mem::ManuallyDrop;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use clap::{CommandFactory, FromArgMatches, Parser, ValueEnum};
-use holdfast_runtime::Log;
+use holdfast_runtime::{HeldReloads, Log};
 use tracing_subscriber::EnvFilter;
 
 static VERSION: LazyLock<String> =
@@ -62,8 +63,13 @@ pub fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<()> {
+    // A server or a gateway lets SIGHUP through once it catches it. If it cannot start, it says why.
+    let held = ManuallyDrop::new(HeldReloads::new()?);
     holdfast_runtime::declare_commit(env!("HOLDFAST_COMMIT_NUMBER").parse()?);
     let cli = Cli::read(std::env::args_os().collect())?;
+    if !matches!(cli.command, commands::Command::Server(_) | commands::Command::Gateway(_)) {
+        drop(ManuallyDrop::into_inner(held));
+    }
     start_logging(cli.log_format);
     cli.command.run(cli.cluster.as_deref())
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -13,9 +12,11 @@ use std::time::Duration;
 use anyhow::Result;
 use holdfast_campaign::shell::{self, Cleanup, Running};
 use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
+use holdfast_local::claim_address;
 use holdfast_nbd::client::{Answer, Client};
 use holdfast_nbd::{Command, Errno, client};
 use rustix::io::ioctl_fionread;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{BLOCK, MIB, connect, expect_at, is_root, noise, refused, save, spec};
 
@@ -138,7 +139,7 @@ fn a_hypervisor_that_has_really_rebooted_serves_all_that_was_saved() -> Result<(
 #[test]
 fn over_tcp_every_lane_is_reached_and_nothing_depends_on_the_gateways_memory() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway =
         replace_gateway(&mut cluster, &format!("--lanes 3 --nbd-plain --nbd-listen {address}"))?;
     for seed in 0..3 {
@@ -159,7 +160,7 @@ fn over_tcp_every_lane_is_reached_and_nothing_depends_on_the_gateways_memory() -
 #[test]
 fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let local = cluster.volume("disk", "--size 64M")?;
     let mut second = connect(&local)?;
@@ -190,7 +191,7 @@ fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() ->
 #[test]
 fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let (local, data) = (cluster.volume("disk", "--size 64M")?, noise(1, BLOCK));
     let remote = format!("nbd://{address}/{}", local.export).parse()?;
@@ -208,7 +209,7 @@ fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
 #[test]
 fn over_tcp_a_client_from_before_a_rollback_gets_errors_and_disturbs_nobody() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let dial = |name: &str| connect(&format!("nbd://{address}/{name}").parse()?);
     let old = cluster.volume("disk", "--size 8M")?.export;
@@ -230,7 +231,7 @@ fn over_tcp_a_client_from_before_a_rollback_gets_errors_and_disturbs_nobody() ->
 #[test]
 fn a_client_of_a_deleted_volume_is_not_told_the_size_of_a_smaller_namesake() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let over_tcp = |name: &str| format!("nbd://{address}/{name}").parse::<client::Uri>();
     let old = cluster.volume("disk", "--size 64M")?;
@@ -258,7 +259,7 @@ fn a_client_of_a_deleted_volume_is_not_told_the_size_of_a_smaller_namesake() -> 
 #[test]
 fn a_bare_name_over_plain_tcp_is_refused() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     cluster.volume("disk", "--size 8M")?;
     let bare = Client::connect(&format!("nbd://{address}/disk").parse()?);
@@ -380,5 +381,46 @@ fn a_volume_grows_and_is_detached_under_its_client() -> Result<()> {
     let copy = cluster.dir().join("copy");
     shell::script(r#"nbdcopy "$1" "$2""#, [uri.to_string(), copy.display().to_string()])?;
     assert!(fs::read(copy)?[MIB..][..BLOCK] == data);
+    cluster.finish()
+}
+
+/// The file is a pipe, so the signal comes while the process is reading it.
+#[test]
+fn sighup_does_not_end_a_gateway_or_a_server_that_is_still_starting() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let config = folder.path().join("config.toml");
+    shell::script(r#"mkfifo "$1""#, [&config])?;
+    for role in ["gateway", "server"] {
+        let mut command = std::process::Command::new(spec().program);
+        let mut process = command.args([role, "--config"]).arg(&config).spawn()?;
+        let mut pipe = fs::File::create(&config)?;
+        kill_process(Pid::from_child(&process), Signal::HUP)?;
+        let written = pipe.write_all(b"no setting");
+        drop(pipe);
+        let status = process.wait()?;
+        assert_eq!(status.code(), Some(1), "the {role} ended with {status}");
+        written?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_local_gateway_takes_sighup_as_soon_as_its_pid_is_known() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let uri = cluster.volume("disk", "--size 16M")?;
+    let pid_file = cluster.dir().join("run/gateway1.pid");
+    for round in 0..5 {
+        cluster.kill(&GATEWAY)?;
+        fs::write(&pid_file, "")?;
+        let pid_file = pid_file.clone();
+        let signaller = spawn(move || {
+            let read = || fs::read_to_string(&pid_file).ok()?.split_once(' ')?.0.parse().ok();
+            let pid = std::iter::repeat_with(read).flatten().find_map(Pid::from_raw);
+            kill_process(pid.expect("the search has no end"), Signal::HUP)
+        });
+        cluster.start(&GATEWAY)?;
+        signaller.join().expect("it does not panic")?;
+        eventually("service", || save(&mut connect(&uri)?, &noise(round, BLOCK)).map(Some))?;
+    }
     cluster.finish()
 }

@@ -1,13 +1,13 @@
 //! Real Linux guests, on an emulated processor.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::guests::{self, Cut, Frontend, Image, Machine, Plan};
 use holdfast_campaign::shell::{self, Cleanup};
 use holdfast_campaign::{Cluster, eventually};
+use holdfast_local::claim_address;
 
 use crate::gateway::replace_gateway;
 use crate::support::{MIB, spec, used_bytes};
@@ -62,7 +62,7 @@ fn a_guest_that_hangs_can_be_asked_why() -> Result<()> {
 #[test]
 fn the_kernels_nbd_client_mounts_xfs_and_fstrim_frees_the_space() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let name = cluster.volume("disk", "--size 512M")?.export;
     let network = ["-nic".into(), "user,model=virtio-net-pci,ipv6=off".into()];

@@ -1,11 +1,11 @@
 //! A running guest keeps its disk, unless an operator takes it by force. The guests are real QEMU
 //! processes with no operating system, and so are as idle as a guest can be.
 
-use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_campaign::{Cluster, eventually, shell};
+use holdfast_local::claim_address;
 use holdfast_nbd::client::Uri;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
@@ -134,7 +134,7 @@ fn a_guest_gets_errors_if_its_disk_is_taken_while_it_has_no_connection() -> Resu
 fn unknown_guests_get_errors_if_their_disks_are_taken_while_they_have_no_connection() -> Result<()>
 {
     let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let options = format!("--lanes 2 --nbd-plain --nbd-listen {address}");
     let gateway = replace_gateway(&mut cluster, &options)?;
     let over_tcp = |name: &str| {
@@ -281,7 +281,7 @@ fn a_second_gateway_of_the_same_name_starts_only_when_the_first_has_gone() -> Re
 #[test]
 fn an_idle_guest_over_tcp_keeps_its_disk_when_a_tool_has_looked_at_it() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let name = cluster.volume("db", "--size 8M")?.export;
     let server = format!("server.type=inet,server.host=127.0.0.1,server.port={}", address.port());
@@ -309,7 +309,7 @@ fn release_as_advised(cluster: &Cluster) -> Result<()> {
 #[test]
 fn tcp_tools_that_say_goodbye_leave_nothing_to_release() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let uri = format!("nbd://{address}/{}", cluster.volume("db", "--size 8M")?.export);
     let tools = r#"for _ in 1 2 3 4 5; do
@@ -325,7 +325,7 @@ fn after_a_lost_connection(
     check: impl FnOnce(&Cluster, &Uri) -> Result<()>,
 ) -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     cluster.run("volume create db --size 8M")?;
     let name = cluster.run("volume uri db")?.trim().parse::<Uri>()?.export;

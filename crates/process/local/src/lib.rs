@@ -22,6 +22,7 @@ use serde::Serialize;
 
 pub use layout::{DriveKind, Role, Shape};
 use layout::{Layout, Member};
+pub use ports::claim_address;
 use process::Process;
 pub use stop::{Cut, Victims};
 

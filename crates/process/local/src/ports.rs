@@ -4,7 +4,7 @@
 //! and the claim lasts until that directory is removed. The kernel never picks these ports itself.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -61,6 +61,12 @@ impl Ports {
         }
         bail!("no ports are left; remove the directories of local clusters that are not needed")
     }
+}
+
+/// A loopback address that no local cluster and no other caller gets, for as long as this process lives.
+pub fn claim_address() -> Result<SocketAddr> {
+    let process = PathBuf::from(format!("/proc/{}", std::process::id()));
+    Ok((Ipv4Addr::LOCALHOST, Ports::for_cluster(&process)?.take(1)?.start).into())
 }
 
 fn ephemeral_ports() -> Option<Range<u16>> {

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use holdfast_block::DriveId;
 use holdfast_drive::Kind;
 use holdfast_drive::sim::Latency;
-use holdfast_runtime::{entropy, host_id};
+use holdfast_runtime::{HeldReloads, entropy, host_id};
 use holdfast_store::{Identity, Owner};
 
 use crate::process::{Process, wait_until};
@@ -92,6 +92,8 @@ impl LocalCluster {
         fs::write(&config, format!("{header}{}", self.settings(member)?))?;
         let mut command = self.command(member, &std::env::current_exe()?);
         command.arg(member.role.to_string()).arg("--config").arg(config);
+        // Its pid is known before its first instruction has run.
+        let _held = (member.role != Role::Manager).then(HeldReloads::new).transpose()?;
         self.spawn(member, &mut command)
     }
 

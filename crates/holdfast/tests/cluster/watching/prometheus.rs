@@ -1,11 +1,11 @@
 //! A real Prometheus scrapes every process and runs our alert rules.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_campaign::{Cluster, Process, Role, eventually, shell};
+use holdfast_local::claim_address;
 use serde_json::{Value, json};
 
 use crate::support::{MIB, connect, json, noise, save, spec};
@@ -40,7 +40,7 @@ impl Prometheus {
             "scrape_configs": Vec::from_iter(named.into_iter().chain([plain])),
         });
         std::fs::write(cluster.dir().join("prometheus.yml"), config.to_string())?;
-        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+        let address = claim_address()?.to_string();
         let mut command = Command::new("prometheus");
         command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=prometheus"]);
         command.args(["--web.listen-address", &address]).current_dir(cluster.dir());

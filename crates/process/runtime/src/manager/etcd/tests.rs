@@ -1,6 +1,6 @@
 //! Transactions against a real etcd, since the simulator's has no nested ones.
 
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::process::{Child, Command, Stdio};
 
 use etcd_client::GetOptions;
@@ -16,7 +16,9 @@ struct LoneMember {
 
 impl LoneMember {
     async fn start() -> Self {
-        let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        // No other process uses this loopback address, so none takes the ports before etcd does.
+        let own = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
+        let free = [(); 2].map(|()| TcpListener::bind((own, 0)).unwrap());
         let [url, peer] = free.map(|it| format!("http://{}", it.local_addr().unwrap()));
         let kv = Client::connect([&url], None).await.unwrap().kv_client();
         let (data, mut etcd) = (TempDir::new().unwrap(), Command::new("etcd"));

@@ -51,6 +51,8 @@ pub struct Authority {
     /// Everything but the key. Authorities and endorsements are oldest first.
     blocks: Vec<Pem>,
     serials: Serials,
+    /// Held from reading the record until the last credential is saved, so that commands take turns.
+    _lock: fs::File,
 }
 
 impl Authority {
@@ -60,7 +62,9 @@ impl Authority {
             return Err(Error::invalid(folder, "it holds an authority already"));
         }
         let blocks = vec![Pem::new(PERMIT_KEY, rand::random::<[u8; 32]>())];
-        Self::begin(folder, blocks, None)
+        let serials = Serials::above([]);
+        let (serial, key, blocks) = Self::begin(folder, serials.next(), blocks, None)?;
+        Ok(Self { folder: folder.into(), serial, key, blocks, serials, _lock: lock(folder)? })
     }
 
     pub fn is_in(folder: &Path) -> bool {
@@ -71,7 +75,7 @@ impl Authority {
         if !Self::is_in(folder) {
             return Err(Error::NoAuthority(folder.into()));
         }
-        let path = folder.join(SECRETS);
+        let (path, lock) = (folder.join(SECRETS), lock(folder)?);
         let text = fs::read(&path).map_err(Error::at(&path))?;
         let issued = issued_serials(folder)?;
         let parse = || {
@@ -81,19 +85,25 @@ impl Authority {
             blocks.retain(|block| block.tag() != PRIVATE_KEY);
             let authorities = contents(&blocks, AUTHORITY).filter_map(authority_in);
             let serials = Serials::above(authorities.chain(issued));
-            Some(Self { folder: folder.into(), serial, key, blocks, serials })
+            Some(Self { folder: folder.into(), serial, key, blocks, serials, _lock: lock })
         };
         parse().ok_or_else(|| Error::invalid(&path, "it is damaged; restore it from a backup"))
     }
 
     /// Replaces the key with a new one. The old one is trusted until it is revoked.
     pub fn rotate(self) -> Result<Self, Error> {
-        Self::begin(&self.folder, self.blocks.clone(), Some(&self))
+        let (serial, key, blocks) =
+            Self::begin(&self.folder, self.serials.next(), self.blocks.clone(), Some(&self))?;
+        Ok(Self { serial, key, blocks, ..self })
     }
 
-    fn begin(folder: &Path, mut blocks: Vec<Pem>, before: Option<&Self>) -> Result<Self, Error> {
-        let serials = Serials::above(before.map(|it| it.serials.next()));
-        let (serial, key) = (serials.next(), KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
+    fn begin(
+        folder: &Path,
+        serial: Serial,
+        mut blocks: Vec<Pem>,
+        before: Option<&Self>,
+    ) -> Result<(Serial, KeyPair, Vec<Pem>), Error> {
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let params = authority_params(serial);
         blocks.push(Pem::new(AUTHORITY, params.self_signed(&key)?.der().to_vec()));
         if let Some(before) = before {
@@ -104,7 +114,7 @@ impl Authority {
         write_private(&folder.join(SECRETS), &encode(&[&blocks[..], &secret].concat()))?;
         let public = contents(&blocks, AUTHORITY).map(|der| Pem::new(CERTIFICATE, der));
         write_private(&folder.join(PUBLIC), &encode(&public.collect::<Vec<_>>()))?;
-        Ok(Self { folder: folder.into(), serial, key, blocks, serials })
+        Ok((serial, key, blocks))
     }
 
     pub fn serial(&self) -> Serial {
@@ -176,6 +186,10 @@ fn authority_params(serial: Serial) -> CertificateParams {
     params.serial_number = Some(serial.0.into());
     params.distinguished_name.push(DnType::CommonName, format!("{AUTHORITY_NAME}{serial}"));
     params
+}
+
+fn lock(folder: &Path) -> Result<fs::File, Error> {
+    fs::File::open(folder).and_then(|it| it.lock().map(|()| it)).map_err(Error::at(folder))
 }
 
 fn records(authority: &Path) -> Result<Vec<PathBuf>, Error> {

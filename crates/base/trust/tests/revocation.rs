@@ -62,3 +62,21 @@ fn a_serial_is_higher_than_one_that_a_wrong_clock_made() {
         }
     }
 }
+
+#[test]
+fn commands_that_overlap_give_out_rising_serials() {
+    let (dir, given) = (tempfile::tempdir().unwrap(), std::sync::Mutex::new(Vec::new()));
+    Authority::create(dir.path()).unwrap();
+    std::thread::scope(|threads| {
+        for _ in 0..4 {
+            threads.spawn(|| {
+                let authority = Authority::open(dir.path()).unwrap();
+                for _ in 0..10 {
+                    let serial = issue(&authority, "admin-a").certificate.serial;
+                    given.lock().unwrap().push(serial);
+                }
+            });
+        }
+    });
+    assert!(given.into_inner().unwrap().is_sorted());
+}

@@ -175,11 +175,11 @@ impl Issue {
 
 impl Rotate {
     fn run(self, cluster: &ClusterFile) -> Result<()> {
-        let mut authority = cluster.authority()?;
         let is_sweeping = self.all || self.authority;
         // Only the managers know who has been revoked, and so must not be let back in.
         let asked = is_sweeping.then(|| Client::new(cluster).current_credentials());
         let known = asked.transpose()?.unwrap_or_default();
+        let mut authority = cluster.authority()?;
         let mut chosen = survey(authority.issued()?, &known);
         let strangers = names_of(chosen.extract_if(.., |it| it.forged));
         chosen.retain(|it| match is_sweeping {

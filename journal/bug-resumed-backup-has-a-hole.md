@@ -6,8 +6,8 @@
 
 **Fix.** Everything that works ahead goes through `parallel::and_then`, which takes nothing from a source after its first error, and gives nothing after its own. That covers restores, prunes and streams too. Only `batches` makes a span.
 
-A hole looks like an unchanged range, so old backups cannot be checked without their snapshots. Format 2 marks the new ones. Nothing unmarked is resumed or built on. A mark in the settings' JSON would have needed no new version, but release 2 could then have resumed a marked backup, and put a hole in it.
+A hole looks like an unchanged range, so old backups cannot be checked without their snapshots. New backups are marked as they commit, and nothing builds on an unmarked one. Release 2's parts are never resumed. [The first try at that](bug-new-backups-lock-release-2-out.md) raised the format.
 
 **Test.** `a_read_that_fails_once_leaves_no_hole`, `each_read_of_the_source_fails_in_turn`, and `what_release_2_stored_is_pruned_but_neither_resumed_nor_built_on`.
 
-**Cost.** One full backup of each volume. Release 2 cannot read a catalog of format 2. Speed was not measured.
+**Cost.** One full backup of each volume. Speed was not measured.

@@ -5,13 +5,17 @@
 
 use std::collections::HashSet;
 use std::fmt;
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use holdfast_format::Since;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 use crate::envelope::Digest;
 use crate::key::random;
+
+const PERIOD_END: &str = "period_end";
+const GAPLESS: &str = "gapless";
 
 /// One run of `create`, with those that resume it, or of `prune`. Its files have a folder to themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +24,13 @@ pub(crate) struct Writer(pub [u8; 8]);
 impl Writer {
     pub fn new() -> Self {
         Self(random())
+    }
+
+    /// Turns a range of the disk into a part's span, and back. So the span of a part that another writer made,
+    /// or that release 2 did, fits nowhere, and a store without the key cannot make it fit.
+    pub fn bind(self, Range { start, end }: Range<u64>) -> Range<u64> {
+        let mask = u64::from_be_bytes(self.0);
+        start ^ mask..end ^ mask
     }
 }
 
@@ -39,16 +50,38 @@ pub struct Origin {
     /// When the snapshot was taken, in seconds since 1970.
     pub unix_time: u64,
     pub size_bytes: u64,
-    /// The volume's settings, in the API's JSON.
+    /// The volume's settings, in the API's JSON. It also holds notes, which release 2 keeps and ignores.
     pub settings: String,
-    /// If a schedule asked for it, when that period ends.
-    pub period_end: Since<3, Option<u64>>,
 }
 
 impl Origin {
     /// Tells its volume from any other that has had that name.
     pub fn volume(&self) -> (&str, u64) {
         (&self.cluster, self.volume_id)
+    }
+
+    /// If a schedule asked for it, when that period ends.
+    pub fn period_end(&self) -> Option<u64> {
+        self.fields().get(PERIOD_END)?.as_u64()
+    }
+
+    pub fn with_period_end(&self, end: Option<u64>) -> Self {
+        self.with_note(PERIOD_END, end.into())
+    }
+
+    /// Only for the commit, since release 2 may finish an unfinished backup.
+    pub(crate) fn as_gapless(&self) -> Self {
+        self.with_note(GAPLESS, true.into())
+    }
+
+    fn fields(&self) -> Map<String, Value> {
+        serde_json::from_str(&self.settings).unwrap_or_default()
+    }
+
+    fn with_note(&self, key: &str, value: Value) -> Self {
+        let mut fields = self.fields();
+        fields.insert(key.into(), value);
+        Self { settings: Value::from(fields).to_string(), ..self.clone() }
     }
 
     /// As RFC 3339 has it.
@@ -71,13 +104,12 @@ pub struct Backup {
     /// What that takes in the store.
     pub stored_bytes: u64,
     pub(crate) manifest: (Writer, Digest),
-    pub(crate) is_gapless: Since<3, bool>,
 }
 
 impl Backup {
     /// Release 2 could leave out a range when it resumed after a failed read, and its files do not show that.
     pub fn is_suspect(&self) -> bool {
-        !*self.is_gapless
+        !self.origin.fields().contains_key(GAPLESS)
     }
 
     /// Such as `20270108T153000Z-4`. No other backup of the volume ever has it.
@@ -93,8 +125,6 @@ pub(crate) struct Unfinished {
     pub origin: Origin,
     /// The newest backup, if this is an increment.
     pub base: Option<Writer>,
-    /// It also keeps release 2, which cannot read it, from adding parts.
-    pub is_gapless: Since<3, bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,8 +12,7 @@ use twox_hash::XxHash3_128;
 
 use crate::Key;
 
-pub const FORMAT: Format =
-    Format::introduced_later("backup", &[(1, Release::TWO), (2, Release::THREE)]);
+pub const FORMAT: Format = Format::introduced_later("backup", &[(1, Release::TWO)]);
 
 const MAGIC: [u8; 4] = *b"HFBK";
 /// The magic, the version, whether it is encrypted, and the length of the content.
@@ -53,16 +52,11 @@ pub fn digest_of(sealed: &[u8]) -> Digest {
     sealed.last_chunk().copied().unwrap_or_default()
 }
 
-/// Plain data has no shape, so it takes the first version.
 pub fn seal(key: Option<&Key>, content: &[u8]) -> Vec<u8> {
-    seal_at(Release::TWO, key, content)
-}
-
-pub fn seal_at(release: Release, key: Option<&Key>, content: &[u8]) -> Vec<u8> {
     assert!(content.len() <= LARGEST_CONTENT, "it could not be read back");
     let mut sealed = vec![0; HEADER_BYTES + get_maximum_output_size(content.len())];
     let (header, body) = sealed.split_at_mut(HEADER_BYTES);
-    let (kind, length) = ([FORMAT.version(release), key.is_some().into()], content.len() as u32);
+    let (kind, length) = ([FORMAT.newest(), key.is_some().into()], content.len() as u32);
     header.copy_from_slice(&[&MAGIC[..], &kind, &length.to_be_bytes()].concat());
     let used = compress_into(content, body).expect("there is room for the worst case");
     sealed.truncate(HEADER_BYTES + used);
@@ -100,10 +94,9 @@ pub fn open(key: Option<&Key>, sealed: Bytes) -> Result<(Release, Vec<u8>), Faul
     Ok((release, content.ok_or(Fault::Damaged)?))
 }
 
-/// In the first version that can express it, so that release 2 can still read a stream.
 pub fn encode(key: Option<&Key>, value: &impl Serialize) -> Vec<u8> {
-    let release = FORMAT.shapes(Release::TWO.raised_for(value));
-    seal_at(release, key, &release.encode(value).expect("a new field comes with a new version"))
+    let release = FORMAT.shapes(Release::LATEST);
+    seal(key, &release.encode(value).expect("a new field comes with a new version"))
 }
 
 pub fn decode<T: DeserializeOwned>(key: Option<&Key>, sealed: Bytes) -> Result<T, Fault> {
@@ -123,7 +116,7 @@ mod tests {
     #[test]
     fn a_newer_version_is_told_from_a_damaged_one() {
         let mut sealed = seal(None, b"content");
-        sealed[MAGIC.len()] = FORMAT.newest() + 1;
+        sealed[MAGIC.len()] += 1;
         assert_eq!(open(None, sealed.clone().into()), Err(Fault::Damaged));
         let (rest, digest) = sealed.split_last_chunk_mut().unwrap();
         *digest = XxHash3_128::oneshot(rest).to_be_bytes();

@@ -8,7 +8,6 @@ use std::ops::Range;
 use anyhow::Result;
 use bytes::Bytes;
 use hex::FromHex;
-use holdfast_format::Since;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +61,6 @@ impl Batch {
             span: self.span,
             extents: self.extents,
             data_digest: envelope::digest_of(&body),
-            writer: None.into(),
         };
         assert!(index.ranges().is_some(), "it could not be read back");
         (index, body, self.data.len())
@@ -114,12 +112,11 @@ pub(crate) struct Extent {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Index {
-    /// How far its backup had got before this part, and after it. Only an unfinished backup heeds it.
+    /// How far its backup had got before this part, and after it, bound to its writer.
+    /// Only an unfinished backup heeds it.
     pub span: Range<u64>,
     pub extents: Vec<Extent>,
     pub data_digest: Digest,
-    /// Without it, whoever can write to the store could pass another backup's part off as this one's.
-    pub writer: Since<3, Option<Writer>>,
 }
 
 /// A range that no newer part has, and where its bytes begin in this part's data, unless they are zeros.
@@ -180,7 +177,7 @@ impl Part {
     pub fn save(series: Series, writer: Writer, batch: Batch) -> Result<Self> {
         let key = series.repository.key();
         let (index, body, data_bytes) = batch.seal(key);
-        let index = envelope::encode(key, &Index { writer: Some(writer).into(), ..index });
+        let index = envelope::encode(key, &Index { span: writer.bind(index.span), ..index });
         let part = Self::of(writer, &index, &body, data_bytes)?;
         let contents = [index, body].into_iter().map(Bytes::from).collect();
         series.repository.put(&part.path(series), contents)?;

@@ -46,7 +46,7 @@ impl Retention {
             let time = backup.origin.unix_time;
             let rules = [
                 rank < self.last.max(1),
-                periods.admit(backup.origin.period_end.ok_or(backup.number)),
+                periods.admit(backup.origin.period_end().ok_or(backup.number)),
                 self.within.is_some_and(|it| recent.saturating_sub(time) <= it.as_secs()),
                 days.admit_one(time / DAY),
                 // 1970 began on a Thursday.

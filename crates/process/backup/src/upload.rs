@@ -27,12 +27,7 @@ impl<'a> Series<'a> {
             !base.is_some_and(Backup::is_suspect),
             "no increment may build on release 2's backups"
         );
-        let record = Unfinished {
-            id: Writer::new(),
-            origin,
-            base: base.map(|it| it.id),
-            is_gapless: true.into(),
-        };
+        let record = Unfinished { id: Writer::new(), origin, base: base.map(|it| it.id) };
         let before = self.catalog()?;
         self.change(|catalog| {
             // Were it put back after another had taken its place, two commands could take turns for ever.
@@ -47,13 +42,13 @@ impl<'a> Series<'a> {
     }
 
     /// The backup that was cut off, or that another command is still making. Both may finish it.
-    /// One that release 2 began is never finished.
+    /// One that builds on release 2's backups is never finished.
     pub fn unfinished(self) -> Result<Option<Upload<'a>>> {
         let mut catalog = self.catalog()?;
-        Ok(catalog.unfinished.filter(|it| *it.is_gapless).map(|record| {
-            let base = record.base.and(catalog.backups.pop()).map(|it| it.origin);
-            Upload { series: self, record, base }
-        }))
+        let Some(record) = catalog.unfinished else { return Ok(None) };
+        let base = record.base.and(catalog.backups.pop());
+        let is_safe = base.as_ref().is_none_or(|it| !it.is_suspect());
+        Ok(is_safe.then(|| Upload { series: self, record, base: base.map(|it| it.origin) }))
     }
 
     fn overtaken(&self) -> String {
@@ -101,12 +96,11 @@ impl Upload<'_> {
                 catalog.backups.push(Backup {
                     id: record.id,
                     number: catalog.last_number,
-                    origin: record.origin.clone(),
+                    origin: record.origin.as_gapless(),
                     is_full: record.base.is_none(),
                     data_bytes,
                     stored_bytes,
                     manifest,
-                    is_gapless: record.is_gapless,
                 });
             }
             Ok(())
@@ -130,7 +124,8 @@ impl Upload<'_> {
     /// Reads all of the part, since only its name vouches for it. `None` if it is another backup's.
     fn span_of(&self, part: Part) -> Result<Option<Range<u64>>> {
         let index = part.read_all(self.series, self.record.origin.size_bytes)?;
-        Ok((*index.writer == Some(self.record.id)).then_some(index.span))
+        Ok(Some(self.record.id.bind(index.span))
+            .filter(|it| it.end <= self.record.origin.size_bytes))
     }
 
     /// What earlier runs saved, as far as it goes without a gap, and where on the disk it ends.

@@ -12,7 +12,7 @@ use holdfast_manager::api::{SnapshotInfo, VolumeInfo};
 use holdfast_nbd::{BASE_ALLOCATION, DIRTY_BITMAP};
 
 use super::gateway::{Gateway, connect, read_whole};
-use super::source::Source;
+use super::source::{STREAM_TAG, Source};
 use super::{Named, Settings, progress};
 use crate::listing::binary_stdout;
 use crate::units::format_size;
@@ -65,7 +65,7 @@ pub fn run(
                 eprintln!("This backup of {} is full, because {flaw}", volume.name);
                 full = true;
             } else if chosen.as_ref().is_some_and(|it| source.is_origin(it, &newest.origin))
-                || period_end().is_some_and(|it| *newest.origin.period_end == Some(it))
+                || period_end().is_some_and(|it| newest.origin.period_end() == Some(it))
             {
                 let snapshot = source.name(&newest.origin.snapshot);
                 eprintln!("{snapshot} is already backed up as {}@{}", volume.name, newest.name());
@@ -95,10 +95,7 @@ pub fn run(
             }
             newest => newest,
         };
-        series.begin(
-            Origin { period_end: period_end().into(), ..source.origin(snapshot)? },
-            base.as_ref(),
-        )
+        series.begin(source.origin(snapshot)?.with_period_end(period_end()), base.as_ref())
     };
     source.copy(&match chosen {
         Some(snapshot) => begin(snapshot)?,
@@ -109,7 +106,7 @@ pub fn run(
 /// To standard output. Nothing can build on such a backup, so the snapshot that was taken for it goes.
 pub fn send(key: Option<&Key>, gateway: &Gateway, named: &Named) -> Result<()> {
     let out = binary_stdout()?;
-    let source = Source::new(gateway, gateway.client.show(&named.volume)?, "stream")?;
+    let source = Source::new(gateway, gateway.client.show(&named.volume)?, STREAM_TAG)?;
     let send = |snapshot: SnapshotInfo| {
         let (name, origin) = (source.name(&snapshot.name), source.origin(snapshot)?);
         source.while_exported(&name, |uri| {

@@ -78,7 +78,7 @@ fn back_up(
         backup = create::run(repository, gateway, &volume, order, true)?;
     }
     // The manager that dated the snapshot may be the one whose clock is wrong.
-    let served = period(backup.origin.period_end.expect("a schedule asked for it") - 1);
+    let served = period(backup.origin.period_end().expect("a schedule asked for it") - 1);
     let backed_up_at = Some(backup.origin.unix_time.clamp(served.start, served.end - 1));
     client.set(name, &VolumeSettings { backed_up_at, ..VolumeSettings::default() })?;
     pruned.and(Ok(Some(backup)))

@@ -19,6 +19,9 @@ use crate::commands::images::if_found;
 /// A command that has its snapshot connects to it, and its gateway reports that, within about this long.
 const CONNECTS_WITHIN: Duration = Duration::from_secs(3);
 
+/// A series has eight hexadecimal digits there.
+pub const STREAM_TAG: &str = "stream";
+
 pub struct Source<'a> {
     pub gateway: &'a Gateway,
     pub client: Client,
@@ -64,10 +67,14 @@ impl<'a> Source<'a> {
         let is_hex =
             |it: &str, digits| it.len() == digits && it.bytes().all(|it| it.is_ascii_hexdigit());
         let fields = snapshot.strip_prefix("backup-").and_then(|it| it.split_once('-'));
-        snapshot.starts_with(&self.prefix)
-            || fields.is_some_and(|(tag, id)| {
-                is_hex(tag, 8) && is_hex(id, 16) && !id.starts_with(&self.name_digest())
-            })
+        let Some((tag, id)) = fields else { return false };
+        match snapshot.starts_with(&self.prefix) {
+            // People choose such names too, with a date for the digits.
+            true if tag == STREAM_TAG => is_hex(id, 16) && id.starts_with(&self.name_digest()),
+            // Release 2's have no digest.
+            true => is_hex(id, 16) || is_hex(id, 8),
+            false => is_hex(tag, 8) && is_hex(id, 16) && !id.starts_with(&self.name_digest()),
+        }
     }
 
     /// No catalog lists the streams that are running, so only a reader shows that a snapshot is needed.
@@ -98,8 +105,7 @@ impl<'a> Source<'a> {
         let export = client.ask_export(name)?;
         let outcome =
             client.await_export(name, &export, self.gateway.timeout).map(|uri| read(&uri));
-        if (name.name.starts_with(&self.prefix)
-            || exports_before.iter().all(|it| it.id != export.id))
+        if (self.is_for_backups(&name.name) || exports_before.iter().all(|it| it.id != export.id))
             && let Err(error) = if_found(client.end_idle_export(name, &export))
         {
             eprintln!("warning: {error}; end the export with `holdfast volume detach {name}`");
@@ -133,7 +139,6 @@ impl<'a> Source<'a> {
             unix_time: snapshot.unix_time,
             size_bytes: snapshot.size_bytes,
             settings: serde_json::to_string(&self.settings)?,
-            period_end: None.into(),
         })
     }
 

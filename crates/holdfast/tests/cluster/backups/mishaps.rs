@@ -55,14 +55,15 @@ fn no_snapshot_is_left_by_failures_or_a_rename() -> Result<()> {
     let (mut cluster, place, other) =
         (Cluster::up(one_drive_each())?, Place::folder()?, Place::folder()?);
     let snapshots = |cluster: &Cluster| json(cluster, "snapshot list").map(|it| count(&it));
-    cluster.run("project create acme --max-snapshots 3")?;
+    cluster.run("project create acme --max-snapshots 4")?;
     cluster.volume("db", "--size 1M --project acme")?;
+    cluster.run("snapshot create db@backup-stream-20270109")?;
     other.run(&cluster, "create db")?;
     let first = place.run(&cluster, "create db")?;
 
     cluster.kill(&["gateway1"])?;
     refused(&mut place.command(&cluster, "create db --timeout 1s"), "waiting")?;
-    assert_eq!(snapshots(&cluster)?, 2);
+    assert_eq!(snapshots(&cluster)?, 3);
     cluster.start(&["gateway1"])?;
     cluster.wait_healthy()?;
 
@@ -70,7 +71,8 @@ fn no_snapshot_is_left_by_failures_or_a_rename() -> Result<()> {
     let tag = text(&first, "snapshot").split('-').nth(1).unwrap();
     cluster.run(&format!("snapshot create db@backup-{tag}-0badf00d"))?;
     assert_eq!(place.run(&cluster, "create db")?["full"], false);
-    cluster.run("snapshot create db@backup-stream-0badf00d")?;
+    let id = text(&first, "snapshot").split('-').nth(2).unwrap();
+    cluster.run(&format!("snapshot create db@backup-stream-{id}"))?;
     let stream = r#""$1" --cluster "$2/cluster.toml" backup create db --to - >/dev/null"#;
     shell::script(stream, [env!("CARGO_BIN_EXE_holdfast"), &cluster.dir().to_string_lossy()])?;
     assert_eq!(other.run(&cluster, "create db")?["full"], false);
@@ -78,7 +80,11 @@ fn no_snapshot_is_left_by_failures_or_a_rename() -> Result<()> {
     cluster.run("volume detach db")?;
     cluster.run("volume rename db renamed")?;
     place.run(&cluster, "create renamed")?;
-    assert_eq!(snapshots(&cluster)?, 1);
+    assert_eq!(snapshots(&cluster)?, 2);
+    assert!(
+        cluster.run("snapshot list")?.contains("backup-stream-20270109"),
+        "its owner took that one"
+    );
     cluster.finish()
 }
 

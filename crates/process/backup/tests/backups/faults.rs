@@ -59,7 +59,7 @@ impl Story {
         series.tag()?;
         let upload = match (series.unfinished()?, series.backups()?.pop()) {
             (Some(upload), _) if *upload.origin() == origin => upload,
-            (_, Some(newest)) if newest.origin == origin => return Ok(()),
+            (_, Some(newest)) if newest.origin.snapshot_id == snapshot_id => return Ok(()),
             (_, newest) => {
                 let base = newest.filter(|it| it.origin.snapshot_id + 1 == snapshot_id);
                 series.begin(origin, base.as_ref())?

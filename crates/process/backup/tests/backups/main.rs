@@ -426,7 +426,7 @@ fn each_rule_keeps_what_it_says() -> Result<()> {
 
     // Ten runs of a schedule, while clocks disagree about which of two periods it is.
     let mut burst = backups.clone();
-    burst[8..].iter_mut().for_each(|it| *it.origin.period_end = Some(it.number % 2));
+    burst[8..].iter_mut().for_each(|it| it.origin = it.origin.with_period_end(Some(it.number % 2)));
     assert_eq!(Retention { periods: 6, ..none }.expired(&burst), backups[..4]);
     Ok(())
 }
@@ -514,6 +514,9 @@ fn golden_bytes_of_each_version_restore() -> Result<()> {
         let repository = open(&golden(version), key)?;
         let series = repository.series(name)?;
         let backups: [_; 2] = series.backups()?.try_into().unwrap();
+        for Backup { origin, .. } in &backups {
+            assert_eq!((origin.volume_id, origin.snapshot_id, origin.unix_time), (1, 2, 3));
+        }
         expect_whole(series, &Vec::from_iter(backups.into_iter().zip(golden_disks())))?;
     }
     Ok(())

@@ -125,13 +125,32 @@ fn what_release_2_stored_is_pruned_but_neither_resumed_nor_built_on() -> Result<
     }
     for (name, key) in [("plain", None), ("encrypted", KEY)] {
         let repository = open(folder.path(), key)?;
-        let (series, mut disk) = (repository.series(name)?, Disk::filled(4, 1));
+        let (series, mut disk) = (repository.series(name)?, Disk::filled(16, 1));
         assert!(series.unfinished()?.is_none());
         keep_newest(series)?;
         let old = series.find(None)?;
         assert!(old.is_suspect() && series.flaw_as_a_base(&old)?.is_some());
         assert!(refusal(disk.begin(series)).contains("release 2"));
-        let new = disk.finish(&series.begin(old.origin.clone(), None)?)?;
+
+        // Release 2 takes a turn at a full backup, and leaves parts there.
+        let (data, upload) = (
+            folder.path().join(name).join("data"),
+            series.begin(Origin { size_bytes: 1 << 16, ..Origin::default() }, None)?,
+        );
+        let before = files(&data);
+        let lone = |block| Ok(Piece::Zeros(block..block + 1));
+        refusal(upload.finish(|_| Ok((0..1 << 16).map(lone).chain([Err(anyhow!("no power"))]))));
+        let own = files(&data).into_iter().find(|it| !before.contains(it)).unwrap();
+        fs::remove_file(&own)?;
+        for file in files(&golden.join(name).join("data")) {
+            fs::copy(&file, own.with_file_name(file.file_name().unwrap()))?;
+        }
+        let new = disk.finish(&upload)?;
+        let mut stored = files(folder.path())
+            .into_iter()
+            .filter(|it| !it.ends_with("stream"))
+            .flat_map(fs::read);
+        assert!(stored.all(|it| it[4] == 1), "release 2 could not read them");
         assert!(!new.0.is_suspect());
         expect_whole(series, &[(old, golden_disks()[1].clone()), new])?;
     }

@@ -9,17 +9,20 @@
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
 //! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`], [`answers`] and [`councils`] to
 //! models of their own. So is [`attachments`], which alone takes some of its steps from the product.
+//! [`seals`] and [`marks`] are designs that the product does not have yet.
 
 pub mod answers;
 pub mod attachments;
 pub mod catch_up;
 pub mod councils;
 pub mod erasure;
+pub mod marks;
 mod peering;
 pub mod proofs;
 mod properties;
 pub mod quorums;
 mod rules;
+pub mod seals;
 pub mod splits;
 mod state;
 mod steps;

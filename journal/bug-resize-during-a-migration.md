@@ -12,3 +12,4 @@ That report is new in release 3. It may lag a resize by milliseconds, but the `r
 **The cost.** A vhost-user guest, for which both worked, is refused too: the managers do not know a guest's protocol.
 
 **The test** is `a_volume_does_not_grow_while_its_guest_migrates`, and the planted bug `resize-during-a-migration`.
+The simulator and the migration campaign now accept this refusal. The campaign then grows the volume once the migration is over; the simulator does not check that one was open.

@@ -16,8 +16,10 @@ Promises B1, G2, O4 and O5. A separate model run that tested guests found it, wi
 | Have the holder end a migration whose source runs again | QEMU puts off the end of logging while a guest is paused, so that could end the next migration. |
 | Time the start after a redial | A guess. Instead the gateway asks a question on the back channel, which QEMU answers only once its redial is over. |
 
-**The cost.** If a destination's gateway is away just as the guest resumes, requests from before the migration wait until the guest makes another, or is paused and resumed. A guest that makes none waits for good.
-The model assumes that it does make one. Speed was not measured.
+**What we got wrong.** A separate model run that tested the fix showed that a destination's guest hung for good if it waited for the held requests, and made no other. QEMU has nothing more to tell, so a thread now watches the guest's memory meanwhile.
+It also showed that a count of requests, which we had left in the ring at each stop, passed for life after a visit to release 2. That count is gone, and a destination that release 2 has served waits for a sign too.
+
+**The cost.** Such a guest waits at least 1.2 seconds, and at worst while all its memory is read twice. While it is paused, that reading goes on, and takes much of a core. Neither was measured in a large guest.
 
 **Tests.** `stopped::` in the gateway, `tests::migrations::` in the vhost crate, `holds_when_a_stopped_process_redials` in the model, and `migration::redials::` with Linux.
 The planted bugs are `vhost-redial-passes-for-life`, `found-write-lands-late` and `found-write-keeps-the-volume`.

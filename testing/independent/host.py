@@ -28,6 +28,9 @@ class Ended(Exception):
     """The guest's process has ended, perhaps because its host has lost power."""
 
 
+VOLUME_IDS = {}  # By name. A QEMU that is to be given a guest must say which volume it means.
+
+
 class Host:
     """`cuts` rises just before its power goes, and `powered` is set again after."""
 
@@ -63,7 +66,9 @@ class Process:
         self.links, self.lock, self.has_ended = set(), threading.Lock(), False
         self.dialer, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         words = ["tool" if program == "tool" else "qemu-system-x86_64", "-S", "-c", DIALER]
-        words += [f"{host.socket_dir}/{export}.{extension}" for extension in ("sock", "vblk")]
+        gives_id = program.startswith(("incoming", "tcp:")) and export in VOLUME_IDS
+        self.id_suffix = f"~{VOLUME_IDS[export]}.0" if gives_id else ""
+        words += [f"{host.socket_dir}/{export}.sock", f"{host.socket_dir}/{self.id_suffix or export}.vblk"]
         words += ["-incoming", "defer"] * (program == "incoming")
         words += ["-incoming", program] * program.startswith("tcp:")
         environment = {"PYTHONHOME": sys.base_prefix}

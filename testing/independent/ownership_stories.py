@@ -520,18 +520,23 @@ def reused_name(w):
 
 @story
 def dead_connection(w):
-    """A TCP client dies with a write in the network. That arrives after its successor has saved the block."""
+    """A TCP client dies with a write in the network. Its successor gets in only once that connection has ended."""
     old = new_machine(w, w.host, frontend="tcp", program="tool")
     with old.queue() as queue:
         queue.persist(lambda: None)
         old.boot.requests.append(write := request("write", 0, BLOCK))
         data = queue.start(write)
+
+    def arrive_late():
+        with suppress(OSError):
+            queue.link.send(write.id, write.kind, write.offset, write.length, data=data)
+        time.sleep(1)
+        old.end()
+
+    (network := threading.Timer(5, arrive_late)).start()
     new = boot_after(w, old, w.host, frontend="tcp", program="tool")
     run(w, new, [request("write", 0, BLOCK)], [request("flush")])
-    with suppress(OSError):
-        queue.link.send(write.id, write.kind, write.offset, write.length, data=data)
-    time.sleep(1)
-    old.end()
+    network.join()
     finish(w, new)
 
 

@@ -60,7 +60,7 @@ class NbdQueue(Queue):
     is_write_through = False
 
     def connect(self):
-        self.link = Connection(self.process.dial(f"{self.export}.sock"), self.export)
+        self.link = Connection(self.process.dial(f"{self.export}.sock"), self.export + self.process.id_suffix)
 
     def exchange(self, waiting):
         try:
@@ -102,7 +102,7 @@ class VhostQueue(Queue):
         self.ring = Ring()
 
     def connect(self):
-        self.link = self.process.dial(f"{self.export}.vblk")
+        self.link = self.process.dial(f"{self.process.id_suffix or self.export}.vblk")
         self.ring.connect(self.link)
 
     def exchange(self, waiting):

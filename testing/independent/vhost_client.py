@@ -34,6 +34,8 @@ class Ring:
         self.memory = mmap.mmap(self.file, MEMORY_BYTES)
         # These are shared with the gateway, so each access must be a single load or store.
         self.offered, self.used = (ctypes.c_uint16.from_buffer(self.memory, at + 2) for at in (AVAILABLE, USED))
+        # A guest that runs changes its memory, which is all that may show that after a redial.
+        self.interrupts = ctypes.c_uint64.from_buffer(self.memory, AVAILABLE - 8)
         self.kick, self.call = os.eventfd(0, os.EFD_NONBLOCK), os.eventfd(0, os.EFD_NONBLOCK)
         self.socket, self.collected, self.waiting = None, 0, {}
 
@@ -85,7 +87,7 @@ class Ring:
         poll.register(self.socket, select.POLLIN)
         while self.collected == self.used.value:
             if self.call in dict(poll.poll()):
-                os.eventfd_read(self.call)
+                self.interrupts.value += os.eventfd_read(self.call)
             elif self.collected == self.used.value:
                 raise ConnectionResetError
         (head,) = struct.unpack_from("<I", self.memory, USED + 4 + 8 * (self.collected % ENTRIES))

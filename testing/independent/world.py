@@ -11,7 +11,7 @@ from contextlib import contextmanager
 
 from cluster import EXISTS, PATIENCE, Stuck, wait_until
 from guest import Guest
-from host import Ended, Host
+from host import VOLUME_IDS, Ended, Host
 from record import NEVER, Record
 from tenant import Tenant
 from workload import DENSE, MIB, Shape, cover, request, spread
@@ -63,6 +63,7 @@ class World:
         self.cluster.insist("volume", "create", volume, "--size", size, "--cache", cache, done=EXISTS)
         uri = self.cluster.insist("volume", "uri", volume, "--gateway", host.gateway).stdout
         self.full_names[volume] = re.search(r"///(.*)\?", uri)[1]
+        VOLUME_IDS[volume] = re.search(r"~(\w+)", uri)[1]
         if frontend == "tcp":
             self.cluster.insist("credential", "issue", "nbd-client", volume, "--volume", volume)
 

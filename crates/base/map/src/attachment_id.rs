@@ -52,12 +52,30 @@ impl AttachmentId {
         Self { volume: export, number: volume.0 ^ u64::from(top.0) }
     }
 
+    /// What a guest's settings hold, since they outlast an attachment that has no name. It stands for any of the
+    /// same volume or snapshot, on any host. `name` is that disk's.
+    pub fn lasting(self, name: &str) -> Self {
+        match name.contains('@') {
+            true => Self { volume: VolumeId(0), ..self },
+            false => Self { number: 0, ..self },
+        }
+    }
+
+    pub fn is_lasting(self) -> bool {
+        self.volume == VolumeId(0) || self.number == 0
+    }
+
+    /// The highest layer of the snapshot that this lasting id stands for, if that is one of `volume`.
+    pub fn top_in(self, volume: VolumeId) -> Option<LayerId> {
+        (self.number ^ volume.0).try_into().ok().map(LayerId).filter(|_| self.volume == VolumeId(0))
+    }
+
     /// What an NBD client asks for, if it wants this attachment of the volume called `name`.
     pub fn full_name(self, name: &str) -> String {
         format!("{name}{SEPARATOR}{self}")
     }
 
-    /// A named attachment's vhost-user socket is called this, since a path has no room for a full name.
+    /// A vhost-user socket is called this, since a path has no room for a full name.
     pub fn socket_stem(self) -> String {
         self.full_name("")
     }

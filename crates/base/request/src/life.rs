@@ -6,6 +6,8 @@ pub enum Life {
     Here,
     /// Nothing says whether it has.
     Unknown,
+    /// Release 2 has served it, and did not note whether its memory came from another process.
+    MayHaveArrived,
     /// It may be the source of a migration that has ended.
     MayHaveLeft,
     /// Its memory came from another process, where the guest may have gone on.

@@ -309,6 +309,21 @@ fn no_write_overtakes_one_that_waits_for_space() {
 }
 
 #[test]
+fn only_the_reads_that_overlap_it_wait_for_a_write_that_waits_for_space() {
+    let mut rig = Rig::new(true);
+    let read = |block: u64| Command::Read { offset: block * 4096, length: 8192 };
+    rig.offer([write(0)]);
+    let refused = rig.take_all().0[0];
+    rig.device.defer(refused, Vec::new()).unwrap();
+    rig.offer([read(0), read(1)]);
+    assert_eq!(rig.take_all().1, [read(1)]);
+    rig.device.retry_deferred();
+    assert_eq!(rig.take_all().1, [write(0)]);
+    rig.finish(refused);
+    assert_eq!(rig.take_all().1, [read(0)]);
+}
+
+#[test]
 fn a_stop_waits_for_every_answer_and_then_for_a_flush() {
     let mut rig = Rig::new(true);
     rig.offer([write(0)]);

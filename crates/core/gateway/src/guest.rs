@@ -33,16 +33,18 @@ pub struct Completion {
     pub result: Result<Answer, Error>,
     /// Comes with [`Error::NoSpace`], unless nothing was written.
     pub rest: Option<Rest>,
-    /// Until it is given back, no request that overlaps this write starts.
+    /// Until it is given back, no request starts that would change the outcome of a repeat.
     pub receipt: Option<Receipt>,
 }
 
-/// Comes with the answer to a write. Give it to [`confirm_delivery`](crate::Lane::confirm_delivery) once the answer is in the
+/// Comes with the answer to a read or a write. Give it to [`confirm_delivery`](crate::Lane::confirm_delivery) once the answer is in the
 /// client's socket or ring, where it would outlive this process. Over TCP that is at the client's end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Receipt {
     pub(crate) volume: VolumeId,
     pub(crate) offset: u64,
+    /// Of a read: its client, and a number of its own.
+    pub(crate) read: Option<(ClientId, u64)>,
 }
 
 /// What is left of a write that found space for only some of its pieces.
@@ -89,7 +91,10 @@ pub enum Error {
     NoSpace,
     #[error("no intact copy of a block is left; see `holdfast status`, and overwrite the block")]
     Damaged,
-    #[error("a snapshot is read-only; clone it to write")]
+    #[error(
+        "a snapshot is read-only; clone it to write. So is a volume that a client over TCP has, or left \
+         without a goodbye; if that has gone, run `holdfast volume release ID`"
+    )]
     ReadOnly,
     #[error("the snapshot to compare with does not exist; see `holdfast snapshot list`")]
     NoBaseline,

@@ -91,9 +91,6 @@ pub enum Event {
         volume: VolumeId,
         snapshots: Vec<(LayerId, String)>,
     },
-    /// A client over TCP has been disconnected, since what it sends may be older than what another
-    /// has done. If it is alive it will connect again.
-    Dismissed(ClientId),
     /// The attachment has ended. Its clients' requests have all been answered, and any more will fail.
     Detached {
         volume: VolumeId,

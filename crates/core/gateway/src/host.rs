@@ -75,6 +75,10 @@ impl Program {
         matches!(self, Self::IncomingQemu | Self::BootedQemu)
     }
 
+    pub fn may_be_a_machine(self, frontend: Frontend) -> bool {
+        self.is_qemu() || self == Self::Unseen || frontend == Frontend::VhostUser
+    }
+
     /// Whether it is known to carry on with the same disk after a lost connection. Another tool's
     /// next connection is a new job.
     pub fn reconnects(self) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use holdfast_hypervisor::{Connection, Disk, Format, KeyFile};
-use holdfast_manager::api::SnapshotName;
+use holdfast_manager::api::{AttachmentInfo, SnapshotName};
 use holdfast_map::{AttachmentId, VolumeSpec};
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Guest};
@@ -99,9 +99,15 @@ pub struct GuestArgs {
     pub from: Option<AttachmentId>,
 }
 
+pub struct Opened {
+    pub uri: String,
+    /// A manager of release 2 gives none.
+    vhost_user_socket: String,
+    is_named: bool,
+}
+
 impl GuestArgs {
-    /// The NBD URI of the volume or snapshot, and whether its attachment is a named one.
-    pub fn open(self, client: &Client, name: &str, timeout: Duration) -> Result<(String, bool)> {
+    pub fn open(self, client: &Client, name: &str, timeout: Duration) -> Result<Opened> {
         let Self { gateway, holder, from } = self;
         let client = client.clone().at_gateway(gateway);
         if let Ok(snapshot) = name.parse() {
@@ -109,13 +115,20 @@ impl GuestArgs {
                 holder.is_none() && from.is_none(),
                 "any number of guests may read a snapshot, so it takes neither --holder nor --from"
             );
-            return Ok((client.export(&snapshot, timeout)?, false));
+            let export = client.ask_export(&snapshot)?;
+            let uri = client.await_export(&snapshot, &export, timeout)?;
+            return Ok(Opened {
+                uri,
+                vhost_user_socket: export.vhost_user_socket,
+                is_named: false,
+            });
         }
         let opening = client.open(name, &Guest { holder, from }, timeout)?;
         if let Some(why) = opening.bar_to_a_destination() {
             eprintln!("warning: a migration of {name} to this host would be refused now: {why}");
         }
-        Ok((opening.attachment.uri, opening.attachment.holder.is_some()))
+        let AttachmentInfo { uri, vhost_user_socket, holder, .. } = opening.attachment;
+        Ok(Opened { uri, vhost_user_socket, is_named: holder.is_some() })
     }
 }
 
@@ -129,12 +142,12 @@ impl Action {
     pub fn run(self, client: &Client, timeout: Duration, json: bool) -> Result<()> {
         let disk = |GuestDisk { name, target, vhost_user, guest }| -> Result<Disk> {
             let read_only = name.parse::<SnapshotName>().is_ok();
-            let (uri, is_named) = guest.open(client, &name, timeout)?;
+            let Opened { uri, vhost_user_socket, is_named } = guest.open(client, &name, timeout)?;
             let uri: Uri = uri.parse()?;
-            let connection = if vhost_user {
-                Connection::vhost_user(&uri, is_named)?
-            } else {
-                Connection::Nbd(uri)
+            let connection = match vhost_user {
+                true if vhost_user_socket.is_empty() => Connection::vhost_user(&uri, is_named)?,
+                true => Connection::VhostUser(vhost_user_socket.into()),
+                false => Connection::Nbd(uri),
             };
             let serial = if read_only {
                 format!("{:.*}", VolumeSpec::SERIAL_BYTES, name.replace('@', "-"))

@@ -46,13 +46,31 @@ impl LibvirtHook {
             let Some(name) = volume_at(&disk.socket) else { continue };
             let client = || ClusterFile::find(cluster).map(|it| Client::new(&it));
             let id = AttachmentId::split(disk.export.as_deref().unwrap_or(name)).1;
-            let may_be_named = |&id: &_| {
-                !name.contains('@') && !client().is_ok_and(|it| is_unnamed(&it, name, id))
+            let may_be_named = |&id: &AttachmentId| {
+                !id.is_lasting()
+                    && !name.contains('@')
+                    && !client().is_ok_and(|it| is_unnamed(&it, name, id))
             };
-            let prepare = || match (id.filter(may_be_named), is_migrating) {
-                (Some(id), _) => check_named(client().ok(), id, &disk.socket),
-                (None, true) => offer(&client()?, name),
-                (None, false) => prepare(client().map_err(Into::into), name, &disk.socket),
+            let prepare = || {
+                let name = match id {
+                    Some(id) if may_be_named(&id) => {
+                        return check_named(client().ok(), id, &disk.socket);
+                    }
+                    Some(id) if id.is_lasting() => {
+                        if !is_migrating
+                            && disk.socket.exists()
+                            && !client().is_ok_and(|it| it.is_ready())
+                        {
+                            return Ok(());
+                        }
+                        name_of(&client()?, id, AttachmentId::split(name).0)?
+                    }
+                    _ => name.to_owned(),
+                };
+                match is_migrating {
+                    true => offer(&client()?, &name),
+                    false => prepare(client().map_err(Into::into), &name, &disk.socket),
+                }
             };
             let may_wait = || !is_migrating && began.elapsed() < self.wait;
             loop {
@@ -77,6 +95,19 @@ fn volume_at(socket: &Path) -> Option<&str> {
 
 fn is_passing(error: &anyhow::Error) -> bool {
     error.downcast_ref::<api::Error>().is_some_and(|it| it.kind == ErrorKind::Unavailable)
+}
+
+/// Of the volume or snapshot that has this lasting id. An NBD disk has `named` it too, and cannot follow a rename.
+fn name_of(client: &Client, id: AttachmentId, named: &str) -> Result<String> {
+    let volumes = if named.is_empty() { client.list()? } else { vec![client.show(named)?] };
+    let name = |it: VolumeInfo| match id.top_in(it.id) {
+        Some(top) => Some(format!("@{}", u64::from(it.id.number()) << 32 | u64::from(top.0))),
+        None => (it.id == id.volume).then_some(it.name),
+    };
+    volumes.into_iter().find_map(name).context(
+        "the volume that it had has been deleted or renamed, or is not offered to this host. To give it \
+         another, run `holdfast volume libvirt-xml` again",
+    )
 }
 
 /// Whether the managers say that no platform has the volume. Any of its full names then does for the bare one.

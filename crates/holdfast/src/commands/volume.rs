@@ -436,7 +436,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             if json { print_json(&released) } else { Ok(()) }
         }
         Action::Uri { name, guest } => {
-            let (uri, _) = guest.open(&client, &name, timeout)?;
+            let uri = guest.open(&client, &name, timeout)?.uri;
             if json { print_json(&uri) } else { print_table([[uri]]) }
         }
         Action::Hypervisor(action) => action.run(&client, timeout, json),

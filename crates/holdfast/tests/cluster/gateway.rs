@@ -168,7 +168,7 @@ fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() ->
     let mut first = connect(&format!("nbd://{address}/{}", local.export).parse()?)?;
     let write = |seed| Command::Write { offset: 0, data: noise(seed, BLOCK).into(), fua: true };
     rustix::net::sockopt::set_socket_recv_buffer_size(&first, BLOCK)?;
-    first.submit(0, Command::Read { offset: 0, length: 256 << 10 });
+    first.submit(0, Command::Read { offset: BLOCK as u64, length: 256 << 10 });
     first.send()?;
     eventually("the read's answer to begin", || Ok((ioctl_fionread(&first)? > 0).then_some(())))?;
     first.submit(1, write(1));
@@ -187,7 +187,8 @@ fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() ->
     cluster.finish()
 }
 
-/// To the gateway, a write that the network has held back is just one that is sent late.
+/// To the gateway, a write that the network has held back is just one that is sent late. So a client has no
+/// successor while its connection lives.
 #[test]
 fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
@@ -195,14 +196,15 @@ fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let (local, data) = (cluster.volume("disk", "--size 64M")?, noise(1, BLOCK));
     let remote = format!("nbd://{address}/{}", local.export).parse()?;
-    for uri in [&remote, &local] {
-        let mut earlier = connect(&remote)?;
-        earlier.flush()?;
-        let mut successor = connect(uri)?;
-        save(&mut successor, &data)?;
-        assert!(earlier.write(0, noise(2, BLOCK)).is_err());
-        expect_at(&mut successor, 0, &data)?;
-    }
+    let mut earlier = connect(&remote)?;
+    save(&mut earlier, &noise(2, BLOCK))?;
+    assert!(matches!(Client::connect(&remote), Err(client::Error::Refused(_))));
+    assert!(connect(&local)?.write(0, data.clone()).is_err());
+    expect_at(&mut earlier, 0, &noise(2, BLOCK))?;
+    drop(earlier);
+    let mut successor = connect(&remote)?;
+    save(&mut successor, &data)?;
+    expect_at(&mut connect(&local)?, 0, &data)?;
     cluster.finish()
 }
 

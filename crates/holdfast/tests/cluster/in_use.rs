@@ -288,14 +288,11 @@ fn an_idle_guest_over_tcp_keeps_its_disk_when_a_tool_has_looked_at_it() -> Resul
     let drive = format!("if=none,id=d,driver=nbd,{server},export={name},reconnect-delay=60");
     let mut guest = Qemu::start(&["-drive", &drive])?;
     ensure!(guest.can("write -f -P 7")?);
-    for _ in 0..2 {
-        support::connect(&format!("nbd://{address}/{name}").parse()?)?.disconnect();
-    }
+    ensure!(support::connect(&format!("nbd://{address}/{name}").parse()?).is_err());
     refused(&mut cluster.command("volume delete db"), "in use")?;
     ensure!(guest.can("read -P 7")?, "the guest lost its disk");
     guest.monitor("drive_del d")?;
-    // The gateway cannot know that the client which it had to cut off was the one that has now left.
-    release_as_advised(&cluster)
+    cluster.run("volume delete db").map(drop)
 }
 
 fn release_as_advised(cluster: &Cluster) -> Result<()> {

@@ -32,14 +32,14 @@ fn the_hook_offers_a_snapshot_with_a_long_name() -> Result<()> {
     cluster.finish()
 }
 
-fn run_hook(cluster: &Cluster, operation: &str, xml: &str, file: &str) -> Result<String> {
+pub fn run_hook(cluster: &Cluster, operation: &str, xml: &str, file: &str) -> Result<String> {
     let script = r#"echo "$1" | "$2" --cluster "$3" libvirt-hook guest "$4" begin -"#;
     let mut hook = Command::new("sh");
     hook.args(["-c", script, "sh", xml]).args([spec().program, cluster.dir().join(file)]);
     shell::run(hook.arg(operation))
 }
 
-fn attribute<'a>(xml: &'a str, before: &str) -> &'a str {
+pub fn attribute<'a>(xml: &'a str, before: &str) -> &'a str {
     xml.split(before).nth(1).and_then(|rest| rest.split('\'').nth(1)).unwrap()
 }
 
@@ -90,7 +90,8 @@ fn the_hook_does_not_take_every_full_name_for_a_named_attachment() -> Result<()>
     let cluster = Cluster::up(spec_with("--gateways 2"))?;
     cluster.run("volume create disk --size 4M")?;
     let xml = cluster.run("volume libvirt-xml disk")?;
-    let xml = xml.replace("name='disk'", &format!("name='disk~{}'", attachment_at(&cluster, 1)?));
+    let xml = xml
+        .replace(attribute(&xml, "'nbd' name="), &format!("disk~{}", attachment_at(&cluster, 1)?));
     let elsewhere = xml.replace("gateway1", "gateway2");
     run_hook(&cluster, "migrate", &elsewhere, "gateway2.toml")?;
     attachment_at(&cluster, 2)?;
@@ -325,6 +326,10 @@ fn round_three_hosts(frontend: &str) -> Result<()> {
         cluster.kill(&others.into_iter().collect::<Result<Vec<_>>>()?)?;
         cluster.kill(&[&gateway])?;
         cluster.start(&[&gateway])?;
+        if !frontend.is_empty() {
+            // If it ended before QEMU had redialled, the guest would rightly lose its disk.
+            domain.await_checks()?;
+        }
         shell::attempt(&mut domain.hosts[from].virsh("migrate-setspeed guest 100000"))?;
         migration.join().expect("it does not panic")?;
         domain.await_checks()?;

@@ -1,5 +1,6 @@
 //! Volumes and guests that move between gateways.
 
+mod namesakes;
 mod redials;
 
 use std::thread;

@@ -22,7 +22,7 @@ pub enum Connection {
 }
 
 impl Connection {
-    /// To the attachment that has this NBD URI. A named one has a socket of its own.
+    /// To the attachment that has this NBD URI, as release 2 has it. A named one has a socket of its own.
     pub fn vhost_user(uri: &Uri, is_named: bool) -> Result<Self> {
         let Address::Unix(path) = &uri.address else {
             bail!("vhost-user needs a gateway on this host")
@@ -134,14 +134,14 @@ impl Disk {
             }
             Address::Tcp { host, port } => format!("name='{}' port='{port}'", escape_xml(host)),
         };
-        // A domain outlasts attachments that have no name. But a snapshot's full name holds on every host,
-        // and nothing else tells a migration's destination which snapshot its guest has been reading.
-        let name = if self.read_only || self.is_named {
-            &uri.export
-        } else {
-            AttachmentId::split(&uri.export).0
+        // A domain outlasts attachments that have no name. A snapshot's full name holds on every host.
+        let name = match AttachmentId::split(&uri.export) {
+            (name, Some(id)) if !self.read_only && !self.is_named => {
+                id.lasting(name).full_name(name)
+            }
+            _ => uri.export.clone(),
         };
-        let (export, target) = (escape_xml(name), escape_xml(&self.target));
+        let (export, target) = (escape_xml(&name), escape_xml(&self.target));
         let serial = escape_xml(&self.serial);
         let read_only = if self.read_only { "\n  <readonly/>" } else { "" };
         let encryption = secret.map(escape_xml).map_or(String::new(), |uuid| {

@@ -100,8 +100,11 @@ impl Machine {
         let [kernel, initramfs] = image.kernel_and_initramfs();
         command.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
         // On a busy host the kernel's test of its timer fails for no fault of the timer's.
-        command
-            .args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check sysrq_always_enabled"]);
+        // Were it to clear a page before reading into it, a migration would send that again anyway.
+        command.args([
+            "-append",
+            "console=ttyS0 quiet panic=-1 no_timer_check sysrq_always_enabled init_on_alloc=0",
+        ]);
         let console = cluster.dir().join("logs/guest.log");
         command.args(port("console", console.clone()));
         command.arg("-serial").arg(format!("unix:{}", shell.display()));

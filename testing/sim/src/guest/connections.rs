@@ -68,7 +68,7 @@ impl World<'_> {
     fn next_hello(&self, pid: Pid, lane: &Lane) -> Option<(usize, Hello)> {
         self.processes[pid].guests.iter().enumerate().find_map(|(place, guest)| {
             let disk = &self.disks[guest.disk];
-            // A gateway keeps only the newest of a volume's connections over TCP.
+            // A gateway admits one connection over TCP to a volume.
             let wanted = if disk.remote { 1 } else { disk.workload.connections };
             if guest.knock.is_some() || guest.connections.len() == wanted {
                 return None;
@@ -78,11 +78,17 @@ impl World<'_> {
                 false => lane.attachment(disk.info.id) == Some(guest.attachment),
             };
             let origin = if disk.remote { Origin::Remote } else { Origin::Local(guest.id) };
-            // A vhost-user socket has the id in its name only if the attachment is named.
+            // A vhost-user socket has the attachment's id in its name only if the attachment is named.
             let gives_id = disk.remote
                 || disk.holder.is_some()
                 || (disk.frontend == Frontend::Nbd && guest.id.0 % 2 == 0);
-            let asked = if gives_id { Asked::Attachment(guest.attachment) } else { Asked::Bare };
+            let asked = match guest.program {
+                _ if gives_id => Asked::Attachment(guest.attachment),
+                Program::IncomingQemu => {
+                    Asked::Attachment(guest.attachment.lasting(&disk.info.name))
+                }
+                _ => Asked::Bare,
+            };
             let hello = Hello { volume: disk.info.id, origin, frontend: disk.frontend, asked };
             has_socket.then_some((place, hello))
         })
@@ -129,14 +135,6 @@ impl World<'_> {
             }
         }
         trace!(self, self.disks[disk].info.name, "guest {} is told {verdict:?}", id.0);
-    }
-
-    /// The gateway has closed one of a guest's connections. The guest drops its others, and begins again.
-    pub(super) fn redial(&mut self, pid: Pid, lane: &mut Lane, client: ClientId) {
-        let has_it = |guest: &&mut Guest| guest.connections.iter().any(|it| it.0 == client);
-        if let Some(guest) = self.processes[pid].guests.iter_mut().find(has_it) {
-            guest.lose_connections(&mut self.disks[guest.disk], Some(lane), Parting::CutOff);
-        }
     }
 
     /// The connections of these guests break. Over TCP, a proxy may make that look like a close.

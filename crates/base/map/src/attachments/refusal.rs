@@ -72,6 +72,17 @@ pub enum Refusal {
          A migration's destination needs `-incoming`, and this disk on its command line"
     )]
     SecondGuest,
+    #[error(
+        "another client has it open, and one of the two comes over TCP or is hidden from the gateway. Stop the \
+         other, or give this one a snapshot or a clone. If the other's machine has died, try again in 30 seconds"
+    )]
+    Connected,
+    #[error(
+        "this guest was saved or is migrating, and knows its disk only by a name, which may have been another's. \
+         Check that this is its disk, and give it what `holdfast volume qemu-args` or `libvirt-xml` prints now, \
+         as with `virsh managedsave-edit`"
+    )]
+    ArrivesByName,
     #[error("the gateway cannot tell or record who the client is. See its log, and connect again")]
     Unidentified,
 }

@@ -241,7 +241,7 @@ impl Device {
 
 impl Queue {
     /// The last may have died with another gateway, or gone to a descriptor that QEMU has replaced.
-    fn repeat_interrupt(&self) -> Result<(), Error> {
+    pub(super) fn repeat_interrupt(&self) -> Result<(), Error> {
         let interrupt = self.interrupt.as_ref().filter(|_| self.running.is_some());
         interrupt.map_or(Ok(()), Interrupt::raise)
     }

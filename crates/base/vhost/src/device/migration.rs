@@ -6,7 +6,8 @@
 use vhost::vhost_user::message::{BackendReq, VhostUserHeaderFlag};
 
 use super::memo::{Known, Memo};
-use super::{Device, channel};
+use super::{Device, Queue, channel};
+use crate::memory::Pulse;
 use crate::ring::{Mark, Ring};
 use crate::{Error, Life};
 
@@ -24,27 +25,47 @@ pub enum Opening {
 
 impl Device {
     /// It looks at the rings until it has found a sign.
-    pub fn life(&mut self) -> Result<Life, Error> {
+    pub fn life(&mut self) -> Life {
         let mut rings = self.queues.iter().filter_map(|it| it.running.as_ref());
         if self.life != Life::Here
-            && self.memory.may_be_changed()
-            && rings.any(|it| it.ring.has_had_offers(&self.memory))
+            && (rings.any(|it| it.ring.has_had_offers(&self.memory))
+                || self.pulse.as_ref().is_some_and(Pulse::beats))
         {
-            self.note_life()?;
+            self.note_life();
         }
-        Ok(self.life)
+        self.life
     }
 
-    /// Leaves the requests in the rings, until the guest shows life.
-    pub fn hold_back(&mut self, is_held_back: bool) {
+    /// Whether a guest that may be paused has had answers. QEMU counts those only when the rings stop or the
+    /// connection ends. It would save such a guest with its old count, and then refuse to load that.
+    pub fn has_outrun_qemu(&mut self) -> bool {
+        let rings =
+            || self.queues.iter().filter_map(|it| Some((&it.running.as_ref()?.ring, it.base)));
+        self.may_be_paused =
+            self.may_be_paused && !rings().any(|it| it.0.has_had_offers(&self.memory));
+        self.may_be_paused
+            && !self.memory.is_logging
+            && !self.has_requests()
+            && rings().all(|it| it.0.is_idle())
+            && rings().any(|(ring, base)| ring.used_index() != base)
+    }
+
+    /// Leaves the requests in the rings, until the guest shows life. Repeat it often, since it stirs an idle one.
+    pub fn hold_back(&mut self, is_held_back: bool) -> Result<(), Error> {
         self.is_held_back = is_held_back;
+        let mut rings = self.queues.iter().filter_map(|it| it.running.as_ref());
+        if !is_held_back || !rings.any(|it| it.ring.has_request(&self.memory)) {
+            self.pulse = None;
+            return Ok(());
+        } else if self.pulse.is_none() {
+            self.pulse = Some(self.memory.watch()?);
+        }
+        self.queues.iter().try_for_each(Queue::repeat_interrupt)
     }
 
-    pub(super) fn note_life(&mut self) -> Result<(), Error> {
-        self.remark(|it| if matches!(it, Mark::Stopped(_)) { Mark::Served } else { it })?;
+    fn note_life(&mut self) {
         self.memo.iter().for_each(|it| it.learn(Known::HasRun));
-        (self.life, self.is_held_back) = (Life::Here, false);
-        Ok(())
+        (self.life, self.is_held_back, self.pulse) = (Life::Here, false, None);
     }
 
     /// QEMU migrates a guest whether or not it has a disk, and the next process would be a stranger to its
@@ -67,13 +88,27 @@ impl Device {
 
     /// Call it before changing the guest's memory.
     pub(super) fn mark_as_unsent(&mut self) -> Result<(), Error> {
+        self.memory.log_is_empty_until = 0;
         if self.memory.is_logging { self.remark(|_| Mark::Unsent) } else { Ok(()) }
+    }
+
+    /// The rings of a guest that was paused when it redialled never stop. So its mark goes once QEMU has
+    /// read the whole log. Returns whether to call again soon.
+    pub fn review_log(&mut self) -> Result<bool, Error> {
+        let waits = self.may_be_paused && self.has_unsent_pages();
+        if waits && self.memory.look_for_empty_log() {
+            self.remark(|_| Mark::Served)?;
+        }
+        Ok(waits)
     }
 
     /// QEMU ends its logging only for a guest that runs, which has therefore stayed.
     pub(super) fn end_logging(&mut self) -> Result<(), Error> {
         self.remark(|_| Mark::Served)?;
-        if self.running_count() > 0 { self.note_life() } else { Ok(()) }
+        if self.running_count() > 0 {
+            self.note_life();
+        }
+        Ok(())
     }
 
     /// Once the last ring has stopped, QEMU reads the log.
@@ -124,23 +159,22 @@ impl Device {
         self.has_found_mark |= may_be_stale || found == Mark::Lost;
 
         if self.running_count() == 0 {
+            self.may_be_paused = self.opening != Opening::Over && self.back_channel.is_some();
             self.life = match (self.opening, known) {
                 (Opening::Over, _) => Life::Here,
                 _ if has_arrived => Life::MayNotHaveBegun,
                 _ if is_logging => Life::MayHaveLeft,
                 (_, Some(Known::HasRun)) => Life::Here,
-                _ => Life::Unknown,
+                (_, Some(_)) => Life::MayHaveArrived,
+                (_, None) => Life::Unknown,
             };
         }
         // QEMU has dropped the last connection's log unread.
         if !std::mem::replace(&mut self.has_started, true) && is_logging {
             self.memory.mark_all_changed();
         }
-        let unmoved = Mark::stopped_at(ring.found_until());
-        let has_moved = has_arrived && matches!(found, Mark::Stopped(_)) && found != unmoved;
         let mark = match found {
             _ if self.has_found_mark => Mark::Lost,
-            _ if self.life == Life::MayNotHaveBegun && !has_moved => unmoved,
             // Release 2 did not say whether it had changed anything.
             Mark::Unsent | Mark::None if is_logging => Mark::Unsent,
             _ => Mark::Served,
@@ -148,6 +182,9 @@ impl Device {
         self.memo.iter().filter(|_| !has_arrived).for_each(|it| it.learn(Known::OwnsMarks));
         ring.set_mark(&self.memory, mark)?;
         self.opening = Opening::Over;
-        if has_moved || self.life == Life::Here { self.note_life() } else { Ok(()) }
+        if self.life == Life::Here {
+            self.note_life();
+        }
+        Ok(())
     }
 }

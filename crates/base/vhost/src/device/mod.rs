@@ -27,7 +27,7 @@ use self::foreign::Keeper;
 use self::memo::Memo;
 use self::migration::Opening;
 use self::write_order::WriteOrder;
-use crate::memory::Memory;
+use crate::memory::{Memory, Pulse};
 use crate::ring::{Addresses, Misuse, Ring};
 use crate::{Command, Disk, Error, Life, Outcome};
 
@@ -111,6 +111,9 @@ pub struct Device {
     has_started: bool,
     life: Life,
     is_held_back: bool,
+    pulse: Option<Pulse>,
+    /// QEMU started the rings as it redialled, and the guest has offered nothing since.
+    pub(crate) may_be_paused: bool,
     /// For messages from us to QEMU.
     back_channel: Option<OwnedFd>,
     /// What QEMU has passed on to the guest. It does not ask again when it reconnects.
@@ -150,6 +153,8 @@ impl Device {
             has_started: false,
             life: Life::Unknown,
             is_held_back: false,
+            pulse: None,
+            may_be_paused: false,
             back_channel: None,
             size_told: None,
             keeper,
@@ -186,7 +191,7 @@ impl Device {
             self.stop.iter_mut().for_each(|stop| stop.flush = LastFlush::Asked);
             return Ok(Some(Taken::Command(Tag::LAST_FLUSH, Command::Flush)));
         }
-        self.life()?;
+        self.life();
         let mut queues = (self.turn..self.queues.len()).chain(0..self.turn);
         let Some(queue) = queues.find(|&queue| self.has_request(queue)) else {
             return self.memory.fuse.check().map(|()| None);
@@ -200,7 +205,10 @@ impl Device {
         match taken {
             Ok(Some((head, Ok(command)))) => {
                 let tag = Tag::new(queue, head);
-                if command.changed_bytes().is_some_and(|it| !self.write_order.admit(tag, it)) {
+                if command
+                    .bytes()
+                    .is_some_and(|it| !self.write_order.admit(tag, it, command.is_write()))
+                {
                     running.ring.hold(head);
                     return Ok(Some(Taken::Settled));
                 }

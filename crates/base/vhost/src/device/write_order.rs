@@ -1,7 +1,7 @@
-//! The order of a guest's writes while some of them wait for space.
+//! The order of a guest's requests while some writes wait for space.
 //!
-//! Invariant: a write is not carried out while it overlaps an earlier one that is waiting, or the
-//! earlier one would land on top of it. The writes that wait stay in the guest's memory.
+//! Invariant: a request is not carried out while it overlaps an earlier one that is waiting, unless
+//! both are reads. Those that wait stay in the guest's memory.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -13,8 +13,8 @@ const MAX_OVERTAKEN: usize = 1024;
 
 #[derive(Default)]
 pub struct WriteOrder {
-    /// Every unanswered write, with its place in the order of arrival.
-    unanswered: HashMap<Tag, (u64, Range<u64>)>,
+    /// Every unanswered read and write, with its place in the order of arrival and whether it writes.
+    unanswered: HashMap<Tag, (u64, Range<u64>, bool)>,
     /// By place, those that have had to wait at some time.
     delayed: BTreeMap<u64, Delayed>,
     arrivals: u64,
@@ -23,7 +23,8 @@ pub struct WriteOrder {
 struct Delayed {
     tag: Tag,
     bytes: Range<u64>,
-    /// It waits for another write, and not for space.
+    is_write: bool,
+    /// It waits for another request, and not for space.
     is_held: bool,
 }
 
@@ -32,13 +33,15 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
 }
 
 impl WriteOrder {
-    /// Whether the write may be carried out now. If not, [`Self::finish`] names it later.
-    pub fn admit(&mut self, tag: Tag, bytes: Range<u64>) -> bool {
+    /// Whether the request may be carried out now. If not, [`Self::finish`] names it later.
+    pub fn admit(&mut self, tag: Tag, bytes: Range<u64>, is_write: bool) -> bool {
         self.arrivals += 1;
-        let (place, bytes) = self.unanswered.entry(tag).or_insert((self.arrivals, bytes));
+        let (place, bytes, _) =
+            self.unanswered.entry(tag).or_insert((self.arrivals, bytes, is_write));
         let mut earlier = self.delayed.range(..*place).enumerate();
-        let is_held =
-            earlier.any(|(n, (_, it))| n + 1 >= MAX_OVERTAKEN || overlap(&it.bytes, bytes));
+        let is_held = earlier.any(|(n, (_, it))| {
+            n + 1 >= MAX_OVERTAKEN || ((is_write || it.is_write) && overlap(&it.bytes, bytes))
+        });
         if is_held {
             self.delay(tag, true);
         }
@@ -51,14 +54,17 @@ impl WriteOrder {
     }
 
     fn delay(&mut self, tag: Tag, is_held: bool) {
-        if let Some((place, bytes)) = self.unanswered.get(&tag) {
-            self.delayed.insert(*place, Delayed { tag, bytes: bytes.clone(), is_held });
+        if let Some((place, bytes, is_write)) = self.unanswered.get(&tag) {
+            self.delayed.insert(
+                *place,
+                Delayed { tag, bytes: bytes.clone(), is_write: *is_write, is_held },
+            );
         }
     }
 
-    /// The request has been answered. Returns the held writes that should be offered again.
+    /// The request has been answered. Returns the held requests that should be offered again.
     pub fn finish(&mut self, tag: Tag) -> Vec<Tag> {
-        let place = self.unanswered.remove(&tag).map(|(place, _)| place);
+        let place = self.unanswered.remove(&tag).map(|(place, ..)| place);
         let Some(Delayed { bytes, .. }) = place.and_then(|it| self.delayed.remove(&it)) else {
             return Vec::new();
         };

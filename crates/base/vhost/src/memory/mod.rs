@@ -4,8 +4,12 @@
 //! migration which copied it earlier copies it again.
 
 mod mapping;
+mod pulse;
 
+use std::fs::File;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use vhost::vhost_user::message::VhostUserMemoryRegion;
@@ -15,6 +19,7 @@ use vm_memory::{
 };
 
 pub use self::mapping::{Fuse, Mapping};
+pub use self::pulse::Pulse;
 use crate::Error;
 
 /// The protocol's limit.
@@ -31,6 +36,7 @@ pub struct Region {
     start: GuestAddress,
     /// Where QEMU has it, which is how QEMU names the rings.
     start_in_qemu: u64,
+    source: (Arc<File>, Range<u64>),
 }
 
 impl GuestMemoryRegion for Region {
@@ -62,6 +68,8 @@ pub struct Memory {
     pub fuse: Fuse,
     pub is_logging: bool,
     log: Option<Mapping>,
+    /// In bytes of the log, as far as it has been searched since the last change that matters.
+    pub log_is_empty_until: usize,
     /// All memory from here on has yet to be marked.
     unmarked_from: Option<u64>,
 }
@@ -73,6 +81,7 @@ impl Default for Memory {
             fuse: Fuse::default(),
             is_logging: false,
             log: None,
+            log_is_empty_until: 0,
             unmarked_from: None,
         }
     }
@@ -96,12 +105,18 @@ impl Memory {
                 mapping,
                 start: GuestAddress(guest_phys_addr),
                 start_in_qemu: user_addr,
+                source: (Arc::new(file.into()), mmap_offset..mmap_offset + memory_size),
             });
         }
         regions.sort_by_key(|region| region.start);
         self.ram = GuestRegionCollection::from_regions(regions)
             .map_err(|_| Error::Protocol("the regions of memory overlap, or there are none"))?;
         Ok(())
+    }
+
+    pub fn watch(&self) -> Result<Pulse, Error> {
+        let regions = vm_memory::GuestMemoryBackend::iter(&self.ram);
+        Ok(Pulse::watch(regions.map(|it| it.source.clone()).collect())?)
     }
 
     pub fn set_log(&mut self, file: &OwnedFd, offset: u64, length: u64) -> Result<(), Error> {
@@ -149,6 +164,18 @@ impl Memory {
         let length = (rest.end - rest.start).min(MARKED_PER_TURN);
         self.unmarked_from = Some(rest.start + length);
         self.mark_changed(GuestAddress(rest.start), length as usize).map(|()| true)
+    }
+
+    /// Searches a part of it. Returns whether that has reached its end.
+    pub fn look_for_empty_log(&mut self) -> bool {
+        let Some(log) = self.log.as_ref().filter(|_| self.unmarked_from.is_none()) else {
+            return false;
+        };
+        let mut part =
+            vec![0; (log.bytes().len().saturating_sub(self.log_is_empty_until)).min(256 << 10)];
+        let length = log.bytes().read(&mut part, self.log_is_empty_until).unwrap_or(0);
+        self.log_is_empty_until += part[..length].iter().take_while(|&&it| it == 0).count();
+        self.log_is_empty_until == log.bytes().len()
     }
 
     pub fn mark_changed(&self, at: GuestAddress, length: usize) -> Result<(), Error> {

@@ -122,12 +122,7 @@ impl Ring {
         if mark_in(&self.queue, memory)? != self.mark {
             return Ok(());
         }
-        let offered = self.queue.avail_idx(&memory.ram, Ordering::Acquire)?;
-        self.set_mark(memory, Mark::stopped_at(offered.0))
-    }
-
-    pub fn found_until(&self) -> u16 {
-        self.found_until
+        self.set_mark(memory, Mark::Served)
     }
 
     /// Whether the guest has offered anything since the ring started.

@@ -41,7 +41,7 @@ impl Rig {
     }
 
     fn life(&mut self) -> Life {
-        self.device.life().unwrap()
+        self.device.life()
     }
 }
 
@@ -99,22 +99,44 @@ fn a_source_that_redials_may_have_left_until_its_logging_ends() {
 }
 
 #[test]
-fn a_destination_that_redials_has_not_begun_until_its_guest_offers_more() {
+fn a_destination_that_redials_has_not_begun_until_its_guest_offers_more_or_keeps_changing_its_memory()
+ {
     for is_away_meanwhile in [false, true] {
         let mut rig = Rig::running();
         rig.offer([write(1)]);
         rig.arrive();
         for _ in 0..2 {
-            rig.device.hold_back(true);
+            rig.device.hold_back(true).unwrap();
             assert_eq!((rig.life(), rig.take_all().1), (Life::MayNotHaveBegun, Vec::new()));
             rig.restart_gateway();
         }
-        rig.device.hold_back(true);
+        rig.device.hold_back(true).unwrap();
         rig.offer([write(2)]);
         if is_away_meanwhile {
             rig.restart_gateway();
+            rig.device.hold_back(true).unwrap();
+            let has_shown_life = |tick: u32| {
+                rig.client.driver.write(slot_address(0) + 1024, &tick.to_le_bytes());
+                thread::sleep(Duration::from_millis(10));
+                rig.life() == Life::Here
+            };
+            assert!((1..30_000).any(has_shown_life));
         }
         assert!(rig.device.has_requests());
         assert_eq!((rig.take_all().1, rig.life()), (vec![write(1), write(2)], Life::Here));
     }
+}
+
+#[test]
+fn a_guest_that_was_paused_when_it_redialled_keeps_its_disk_once_the_log_has_been_read() {
+    let mut rig = Rig::running();
+    rig.begin_migration();
+    rig.write_once();
+    let log = rig.redial_while_logging();
+    rig.device.may_be_paused = true;
+    assert!(rig.device.review_log().unwrap() && rig.device.has_unsent_pages());
+    log.write_all_at(&vec![0; log.metadata().unwrap().len() as usize], 0).unwrap();
+    rig.device.review_log().unwrap();
+    rig.arrive();
+    assert!(!rig.device.has_found_mark());
 }

@@ -5,6 +5,7 @@
 //! successor that the holder has heard of. No attachment has two virtual machines, but in a migration.
 
 use holdfast_block::Time;
+use holdfast_format::Release;
 use holdfast_map::{Leaving, Refusal};
 
 use super::notes::{Notes, Past};
@@ -13,8 +14,7 @@ use super::{Attachment, Knock, Opener};
 use crate::context::Context;
 use crate::timers::Sleeper;
 use crate::{
-    Asked, ClientId, EVERY_VOLUME, Event, Frontend, GuestId, Hello, Name, Note, Program, Standing,
-    Verdict,
+    Asked, ClientId, EVERY_VOLUME, Frontend, GuestId, Hello, Name, Note, Program, Standing, Verdict,
 };
 
 enum Decision {
@@ -60,9 +60,8 @@ impl Attachment {
         self.alarm.take(at)
     }
 
-    /// Brings the state up to date, and judges the clients that wait. Returns their verdicts, and the
-    /// clients that must make way for them.
-    pub fn review(&mut self, cx: &mut Context, notes: &mut Notes) -> Vec<Event> {
+    /// Brings the state up to date, and judges the clients that wait. Returns their verdicts.
+    pub fn review(&mut self, cx: &mut Context, notes: &mut Notes) -> Vec<(ClientId, Verdict)> {
         self.state = State::of(self.role(), &self.grant.attachments, || self.is_in_use(cx, notes));
         if self.state == State::Offered {
             // The holder has taken writes that nobody here has heard of.
@@ -75,7 +74,7 @@ impl Attachment {
         self.opener =
             self.opener.filter(|it| self.knocks.contains_key(&it.client) && !is_elsewhere(it));
 
-        let mut events = Vec::new();
+        let mut verdicts = Vec::new();
         let mut waiting: Vec<_> = self.knocks.keys().copied().collect();
         waiting.sort_by_key(|&id| !self.is_opener(id));
         for id in waiting {
@@ -83,14 +82,14 @@ impl Attachment {
                 let knock = self.knocks.remove(&id).expect("it has just been judged");
                 self.opener.take_if(|it| it.client == id);
                 self.wanted_at = cx.now;
-                let verdict = self.carry_out(cx, notes, (id, knock), verdict, &mut events);
-                events.push(Event::Verdict(id, verdict));
+                let verdict = self.carry_out(cx, notes, (id, knock), verdict);
+                verdicts.push((id, verdict));
             }
         }
         if self.remote_clients().next().is_none() {
             self.remote.note_none_connected();
         }
-        events
+        verdicts
     }
 
     fn is_opener(&self, id: ClientId) -> bool {
@@ -174,6 +173,13 @@ impl Attachment {
         } else if is_alone(hello) && self.is_in_use(cx, notes) {
             return Decision::Obstacle(Refusal::InUse);
         }
+        if is_incoming && self.may_mean_a_namesake(cx, hello) {
+            return refuse(Refusal::ArrivesByName);
+        } else if self.has_lookalike(cx, notes, knock) {
+            return Decision::Obstacle(
+                self.migration().map_or(Refusal::Connected, |_| Refusal::MigrationIsOpen),
+            );
+        }
         if self.grant.volume.is_export() || self.is_returning(cx, notes, hello) {
             return ADMIT;
         }
@@ -183,13 +189,36 @@ impl Attachment {
                 self.decide_for_successor(cx, notes, id, knock)
             }
             State::Holding | State::Contested | State::Leaving => {
-                self.decide_for_holder(cx, notes, *program)
+                self.decide_for_holder(cx, notes, knock)
             }
         };
         match decision {
             Decision::Now(Verdict::Admitted) if hello.guest().is_none() => Decision::Record,
             decision => decision,
         }
+    }
+
+    /// Of a QEMU that is to be given a guest. That may have been saved before the name passed to this disk,
+    /// unless the holder on another host expects it. Gateways of release 2 lack the sockets that have ids.
+    fn may_mean_a_namesake(&self, cx: &Context, hello: &Hello) -> bool {
+        let is_named_by_id = self.grant.volume.name.starts_with('@');
+        hello.asked == Asked::Bare
+            && !is_named_by_id
+            && self.state == State::Holding
+            && cx.release >= Release::THREE
+    }
+
+    /// A client that cannot be known again passes for a redial only while no other guest is there.
+    fn has_lookalike(&self, cx: &Context, notes: &Notes, knock: &Knock) -> bool {
+        let is_guest = |it: Note| match it.program {
+            Program::Unseen => self.is_connected(it.guest),
+            // It would be left unable to write.
+            Program::QemuTool => !self.remote.admits() && knock.program.is_none(),
+            _ => it.may_migrate(),
+        };
+        matches!(knock.program, None | Some(Program::Unseen))
+            && !self.grant.volume.is_export()
+            && (self.remote_clients().next().is_some() || self.guests(cx, notes).any(is_guest))
     }
 
     /// Whether it is, or may be, one of the users that the attachment already counts.
@@ -253,14 +282,27 @@ impl Attachment {
         }
     }
 
-    fn decide_for_holder(&self, cx: &Context, notes: &Notes, program: Option<Program>) -> Decision {
+    fn decide_for_holder(
+        &self,
+        cx: &Context,
+        notes: &Notes,
+        &Knock { hello, program, .. }: &Knock,
+    ) -> Decision {
         let record = &self.grant.attachments;
         match (self.state, &record.successor) {
             (_, Some(_)) => return Decision::Obstacle(Refusal::MigrationIsOpen),
             (State::Leaving, None) => return Decision::Obstacle(Refusal::Leaving),
             _ => {}
         }
-        let machines = self.guests(cx, notes).filter(|it| it.program.is_qemu()).count();
+        if program.is_some_and(|it| it.may_be_a_machine(hello.frontend)) {
+            let is_unseen = |it: Note| it.program == Program::Unseen && self.is_connected(it.guest);
+            if self.remote.admits() {
+                return Decision::Obstacle(Refusal::RemoteClient(self.id()));
+            } else if self.guests(cx, notes).any(is_unseen) {
+                return Decision::Obstacle(Refusal::Connected);
+            }
+        }
+        let machines = self.machines(cx, notes);
         match (program, record.deposed.first()) {
             (Some(Program::BootedQemu), _) if machines > 0 => {
                 Decision::Obstacle(Refusal::SecondGuest)
@@ -285,7 +327,6 @@ impl Attachment {
         notes: &mut Notes,
         (id, Knock { hello, program, .. }): (ClientId, Knock),
         verdict: Verdict,
-        events: &mut Vec<Event>,
     ) -> Verdict {
         let note = hello.guest().zip(program).map(|it| self.new_note(cx, it, hello.frontend));
         match (verdict, note) {
@@ -304,11 +345,6 @@ impl Attachment {
                 return verdict;
             }
             _ => return verdict,
-        }
-        // A dead client's last writes can arrive after a newcomer's, and a virtual machine remembers what
-        // it reads.
-        if program.is_none_or(Program::is_qemu) && !self.grant.volume.is_export() {
-            events.extend(self.remote_clients().map(Event::Dismissed));
         }
         self.clients.insert(id, hello);
         self.is_spent = true;

@@ -188,16 +188,19 @@ impl Attachment {
 
     /// Of each client that it has admitted.
     pub fn accesses(&self, cx: &Context, notes: &Notes) -> Vec<(ClientId, Access)> {
-        let has_remote = !self.grant.volume.is_export() && self.remote_clients().next().is_some();
+        let has_remote = self.remote.admits();
         let access = |hello: &Hello| {
             let note = hello.guest().map(|guest| notes.bound(cx, self.id(), guest));
             match (self.state, note) {
                 (State::Offered, _) | (_, Some(None)) => Access::Barred,
                 (State::Opened | State::Taking | State::Leaving, _) => Access::Parked,
                 (State::Arriving, _) => Access::Relayed,
-                (_, Some(Some(note))) if has_remote || note.standing == Standing::Arriving => {
-                    Access::Watched
+                (_, Some(Some(note)))
+                    if has_remote && !note.program.may_be_a_machine(note.frontend) =>
+                {
+                    Access::ReadOnly
                 }
+                (_, Some(Some(note))) if note.standing == Standing::Arriving => Access::Watched,
                 (State::Holding | State::Contested, _) => Access::Direct,
             }
         };
@@ -214,19 +217,27 @@ impl Attachment {
         life: Life,
     ) -> bool {
         let own = self.clients.get(&id).and_then(|it| notes.bound(cx, self.id(), it.guest()?));
+        if life == Life::Unknown && self.state == State::Arriving {
+            // Its reads go to the holder, and its writes are parked without asking for the volume.
+            return true;
+        }
         let Some(own) = own.filter(|_| self.state.serves()) else { return false };
         let is_source = |it: Note| it.guest != own.guest && it.program.is_qemu();
         match life {
-            _ if self.grant.volume.is_export() => true,
             Life::MayNotHaveBegun => false,
+            Life::MayHaveArrived
+                if matches!(own.program, Program::IncomingQemu | Program::Unseen) =>
+            {
+                false
+            }
             // A destination on this host would share its note, and so would not have shut it out.
-            Life::MayHaveLeft if own.program == Program::Unseen => self.migration().is_some(),
+            Life::MayHaveLeft if own.program == Program::Unseen => false,
             _ => own.standing != Standing::Arriving || !self.guests(cx, notes).any(is_source),
         }
     }
 
-    /// A client that is [watched](Access::Watched) is about to write. Returns the clients to dismiss.
-    pub fn note_write(&self, cx: &mut Context, notes: &mut Notes, id: ClientId) -> Vec<ClientId> {
+    /// A client that is [watched](Access::Watched) is about to write.
+    pub fn note_write(&self, cx: &mut Context, notes: &mut Notes, id: ClientId) {
         let own = self.clients[&id].guest().and_then(|guest| notes.bound(cx, self.id(), guest));
         if let Some(own) = own.filter(|it| it.standing == Standing::Arriving) {
             let is_source = |it: &Note| it.program.is_qemu() && it.guest != own.guest;
@@ -235,7 +246,6 @@ impl Attachment {
             }
             notes.change(cx, own, Standing::Open);
         }
-        self.remote_clients().collect()
     }
 
     /// The client's guest had lost this disk before it came to this process.

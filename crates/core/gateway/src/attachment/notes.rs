@@ -80,8 +80,14 @@ impl Past {
             _ if note.attachment == present => !is_open(cx, note),
             _ => !is_exact,
         };
+        let mut before_a_rename = self
+            .notes
+            .iter()
+            .filter(|it| it.attachment.volume == present.volume && it.name != Name::new(name));
         self.is_unknown
             || self.by_name(name).any(is_lost)
+            || before_a_rename
+                .any(|it| is_lost(it) || is_barred(cx, self.guest, it.name.as_str(), is_exact))
             || is_barred(cx, self.guest, name, is_exact)
     }
 

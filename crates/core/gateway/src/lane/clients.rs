@@ -153,6 +153,7 @@ impl Lane {
     fn remove_client(&mut self, id: ClientId, how: Parting) -> Option<VolumeId> {
         let Client { volume, origin, frontend, left_behind, .. } = self.clients.remove(&id)?;
         self.open_writes.forget_answers_to(volume, id);
+        self.open_reads.forget(id);
         self.cx.has_news = true;
         if let Some(attachment) = self.attachments.get_mut(&volume) {
             // A group's fence can come before the managers' news.
@@ -173,12 +174,6 @@ impl Lane {
             self.notes.forget_if_ended(&mut self.cx, volume, guest);
         }
         Some(volume)
-    }
-
-    /// The network can deliver a dead client's requests at any later time.
-    fn dismiss(&mut self, id: ClientId) {
-        self.events.push_back(Event::Dismissed(id));
-        self.remove_client(id, Parting::CutOff);
     }
 
     /// For a client whose guest had lost this disk before it came to this process.
@@ -210,8 +205,7 @@ impl Lane {
 
     /// A client that is [watched](Access::Watched) is about to write.
     pub(super) fn announce_write(&mut self, id: ClientId, volume: VolumeId) {
-        let dismissed = self.attachments[&volume].note_write(&mut self.cx, &mut self.notes, id);
-        dismissed.into_iter().for_each(|it| self.dismiss(it));
+        self.attachments[&volume].note_write(&mut self.cx, &mut self.notes, id);
         self.review(volume);
     }
 
@@ -219,16 +213,10 @@ impl Lane {
     pub(super) fn review(&mut self, volume: VolumeId) {
         if let Some(attachment) = self.attachments.get_mut(&volume) {
             let before = attachment.state();
-            let events = attachment.review(&mut self.cx, &mut self.notes);
+            let verdicts = attachment.review(&mut self.cx, &mut self.notes);
             let state = attachment.state();
-            self.cx.has_news |= state != before || !events.is_empty();
-            for event in events {
-                match event {
-                    Event::Verdict(id, verdict) => self.pronounce(id, verdict),
-                    Event::Dismissed(id) => self.dismiss(id),
-                    other => unreachable!("an attachment has no {other:?}"),
-                }
-            }
+            self.cx.has_news |= state != before || !verdicts.is_empty();
+            verdicts.into_iter().for_each(|(id, verdict)| self.pronounce(id, verdict));
             self.update_accesses(volume);
             let is_leaving = state == State::Leaving;
             if self.volumes.get(&volume).is_some_and(|it| it.is_leaving() != is_leaving) {

@@ -5,6 +5,7 @@
 
 mod clients;
 mod course;
+mod open_reads;
 mod open_writes;
 mod order;
 mod parked;
@@ -32,6 +33,7 @@ use crate::timers::{RouteUser, Sleeper};
 use crate::volume::Volume;
 use crate::{ClientId, Config, Event, Frontend, Host, Life, Meter, Origin};
 use course::Steering;
+use open_reads::OpenReads;
 use open_writes::OpenWrites;
 use parked::Parked;
 
@@ -55,6 +57,7 @@ pub struct Lane {
     /// Of the others.
     visits: BTreeMap<VolumeId, Visit>,
     parked: Parked,
+    open_reads: OpenReads,
     open_writes: OpenWrites,
     proxied: ProxiedRequests,
     notes: Notes,
@@ -98,6 +101,7 @@ impl Lane {
             attachments: BTreeMap::new(),
             visits: BTreeMap::new(),
             parked: Parked::default(),
+            open_reads: OpenReads::default(),
             open_writes: OpenWrites::default(),
             proxied: ProxiedRequests::default(),
             volumes: FxHashMap::default(),

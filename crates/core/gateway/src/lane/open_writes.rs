@@ -22,7 +22,11 @@ pub struct OpenWrite {
 impl OpenWrites {
     /// Of the volume's writes that begin within `starts`.
     fn keys(volume: VolumeId, starts: Range<u64>) -> Range<Receipt> {
-        Receipt { volume, offset: starts.start }..Receipt { volume, offset: starts.end }
+        Receipt { volume, offset: starts.start, read: None }..Receipt {
+            volume,
+            offset: starts.end,
+            read: None,
+        }
     }
 
     pub fn overlaps(&self, volume: VolumeId, bytes: &Range<u64>) -> bool {
@@ -39,7 +43,7 @@ impl OpenWrites {
     ) -> Option<Receipt> {
         let bytes = request.bytes().filter(|_| request.is_write())?;
         assert!(!self.overlaps(volume, &bytes), "a write started over an unanswered one");
-        let receipt = Receipt { volume, offset: bytes.start };
+        let receipt = Receipt { volume, offset: bytes.start, read: None };
         self.0.insert(receipt, OpenWrite { end: bytes.end, client, outcome: None });
         Some(receipt)
     }

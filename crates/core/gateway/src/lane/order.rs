@@ -77,7 +77,9 @@ impl Lane {
             let is_awaited = self.clients.contains_key(&completion.client);
             if let Some(receipt) = completion.receipt {
                 let outcome = completion.result.as_ref().map(drop).map_err(|&error| error);
-                self.open_writes.note_outcome(receipt, outcome);
+                if receipt.read.is_none() {
+                    self.open_writes.note_outcome(receipt, outcome);
+                }
                 if !is_awaited {
                     self.confirm_delivery(receipt);
                 }
@@ -92,6 +94,10 @@ impl Lane {
     /// Starts the requests that waited for this answer, so the lane may have more to say afterwards.
     /// The receipts of a client that has disconnected are void.
     pub fn confirm_delivery(&mut self, receipt: Receipt) {
+        if self.open_reads.end(receipt) {
+            self.unpark(receipt.volume);
+            return self.finish_parent_reads();
+        }
         let Some(write) = self.open_writes.end(receipt) else { return };
         if write.outcome == Some(Err(Error::NoSpace)) && write.client != NOBODY {
             self.refuse_followers(receipt.volume, receipt.offset..write.end);
@@ -101,15 +107,19 @@ impl Lane {
     }
 
     /// A write that found no space will be tried again. The writes that were waiting for it fail
-    /// too, and so are tried after it; if they went ahead, it would land on top of them.
+    /// too, and so are tried after it; if they went ahead, it would land on top of them. So do the
+    /// reads of a client that tries them again itself.
     fn refuse_followers(&mut self, volume: VolumeId, bytes: Range<u64>) {
-        let mut refused = vec![bytes];
+        let mut refused = vec![(bytes, true)];
         for Waiting { caller, request } in self.parked.take(volume) {
-            match request.bytes().filter(|_| request.is_write()) {
-                Some(own) if refused.iter().any(|it| overlap(it, &own)) => {
+            let is_write = request.is_write();
+            match request.bytes().filter(|_| is_write || caller.waits_for_space) {
+                Some(own)
+                    if refused.iter().any(|it| (it.1 || is_write) && overlap(&it.0, &own)) =>
+                {
                     self.cx.rare.count(Rare::FollowerRefused);
                     caller.answer(&mut self.cx, Err(Error::NoSpace));
-                    refused.push(own);
+                    refused.push((own, is_write));
                 }
                 _ => self.parked.push(volume, Waiting { caller, request }),
             }

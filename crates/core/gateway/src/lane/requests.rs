@@ -78,7 +78,10 @@ impl Lane {
         };
         let is_write = waiting.request.is_write();
         match client.access {
-            Access::Direct => self.start(client, waiting),
+            Access::ReadOnly if is_write => {
+                waiting.caller.answer(&mut self.cx, Err(Error::ReadOnly))
+            }
+            Access::Direct | Access::ReadOnly => self.start(client, waiting),
             Access::Watched => {
                 if is_write {
                     self.announce_write(id, volume);
@@ -100,7 +103,9 @@ impl Lane {
 
     /// Hands a request to its volume, unless it must follow an earlier one.
     fn start(&mut self, client: Client, Waiting { mut caller, request }: Waiting) {
-        if self.must_follow(client.volume, &request) {
+        if self.must_follow(client.volume, &request)
+            || self.open_reads.hold_up(caller.client, &request)
+        {
             self.cx.rare.count(Rare::RequestFollowed);
             return self.parked.push(client.volume, Waiting { caller, request });
         }
@@ -110,6 +115,8 @@ impl Lane {
             return self.finish_half_done(client.volume, true);
         }
         caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);
+        caller.receipt =
+            caller.receipt.or(self.open_reads.begin(client.volume, caller.client, &request));
         self.last_was_write = request.is_write();
         self.with_volume(client.volume, |volume, cx| {
             volume.submit(cx, Caller::Client(caller), client.origin, request);

@@ -30,6 +30,12 @@ pub enum Part {
 impl Volume {
     /// Call it before the grant is obeyed. A volume that starts in the new layer has come too late.
     pub(super) fn join_meeting(&mut self, cx: &Context, grant: &Grant) {
+        // Once it has been given up, the volume may grow past the end of any snapshot that has that layer.
+        self.review_meeting(cx);
+        let open = grant.backing.joint.map(|it| it.0);
+        if matches!(&self.part, Part::Waiting { layer, .. } if Some(**layer) != open) {
+            self.part = Part::None;
+        }
         if let Some((top, joint)) = grant.backing.joint
             && (self.spec().layer..grant.volume.layer).contains(&top)
         {

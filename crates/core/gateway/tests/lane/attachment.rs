@@ -114,8 +114,10 @@ fn every_client_of_a_named_attachment_must_give_its_id_and_only_the_first_over_t
         assert_eq!(rig.lane.greet(ClientId(id), hello), verdict, "{hello:?}");
     }
     rig.managers_up = true;
+    rig.leave(ClientId(4));
     assert_eq!((rig.obey(), rig.verdict(ClientId(5))), (Some(Move::RemoteClient(true)), ADMITTED));
     rig.managers_up = false;
+    rig.lane.disconnect(ClientId(5), Parting::CutOff);
     assert_eq!(rig.lane.greet(ClientId(6), Hello::remote(rig.id())), ADMITTED);
 }
 

@@ -190,12 +190,15 @@ fn a_check_that_is_lost_with_its_primary_goes_to_the_next() {
 #[test]
 fn fua_remote_and_write_through_writes_wait_until_durable() {
     let mut rig = Rig::new();
+    rig.leave(CLIENT);
+    rig.host.set_program(GUEST, holdfast_gateway::Program::Other);
+    rig.connect();
     let fua = rig.begin(Request::Write { offset: 0, data: vec![1; 4096].into(), fua: true });
     assert_eq!(rig.ask(write(2, 3)), DONE);
     rig.change_grant(|grant| grant.volume.cache = CacheMode::WriteThrough);
     let through = rig.begin(write(3, 4));
     rig.change_grant(|grant| grant.volume.cache = CacheMode::WriteBack);
-    // It comes last, because a local write would dismiss it.
+    // It comes last, because a local tool cannot write beside it.
     rig.open(ClientId(2), VOLUME, Origin::Remote);
     let remote = rig.submit_as(ClientId(2), write(1, 2));
     let remote_read = rig.submit_as(ClientId(2), read(2));

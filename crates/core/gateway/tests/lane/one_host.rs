@@ -124,3 +124,16 @@ fn a_detach_waits_for_a_vhost_user_source_that_has_been_shut_out() {
     hosts.order(Attachments::detaching);
     assert!(hosts.record().holder.is_none());
 }
+
+#[test]
+fn a_holder_admits_no_guest_that_arrives_by_a_bare_name() {
+    let mut hosts = Hosts::new(Frontend::VhostUser);
+    hosts.rigs[A].release = holdfast_format::Release::THREE;
+    hosts.restart_gateway(A);
+    hosts.run(A, BootedQemu);
+    let restored = hosts.start(A, IncomingQemu);
+    assert_eq!(restored.verdict, refused(Refusal::ArrivesByName));
+    let asked = Asked::Attachment(hosts.rigs[A].id().lasting("db"));
+    assert_eq!(hosts.dial(A, Hello { asked, ..restored.hello }).verdict, ADMITTED);
+    assert!(*hosts.rigs[A].lane.report().volumes[0].has_two_machines);
+}

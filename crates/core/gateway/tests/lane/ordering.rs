@@ -222,3 +222,14 @@ fn a_request_that_is_not_in_whole_sectors_is_refused() {
         assert_eq!(rig.ask(Request::Read { offset, length }), Some(Err(Error::Malformed)));
     }
 }
+
+#[test]
+fn a_write_waits_until_its_client_has_the_answer_to_an_earlier_read() {
+    let mut rig = Rig::new();
+    rig.undelivered = Some(Vec::new());
+    assert_eq!(rig.ask(read(0)), filled(0));
+    let behind = rig.begin(write(0, 2));
+    assert_eq!((rig.answer(behind), rig.ask(write(1, 3))), (None, DONE));
+    rig.undelivered.take().unwrap().into_iter().for_each(|it| rig.lane.confirm_delivery(it));
+    assert_eq!(rig.answer(behind), DONE);
+}

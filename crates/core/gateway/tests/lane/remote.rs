@@ -5,7 +5,7 @@ use holdfast_gateway::*;
 use holdfast_map::{Attachments, Move, Refusal};
 
 use crate::attachment::{KEPT, YIELDED, usage};
-use crate::identity::{NEWCOMER, SECOND, ask_by_name, attach_anew};
+use crate::identity::{SECOND, ask_by_name, attach_anew};
 use crate::moving::{open_elsewhere, step};
 use crate::rig::*;
 
@@ -18,9 +18,11 @@ fn with_remote_client() -> Rig {
     rig
 }
 
-fn dismissed(rig: &mut Rig) -> Vec<ClientId> {
-    let events = std::iter::from_fn(|| rig.lane.poll_event());
-    events.filter_map(|it| if let Event::Dismissed(id) = it { Some(id) } else { None }).collect()
+fn knock(rig: &mut Rig, hello: Hello) -> Option<Verdict> {
+    rig.greet(THIRD, hello).or_else(|| {
+        rig.pass(4000);
+        rig.verdict(THIRD)
+    })
 }
 
 fn come_and_go(rig: &mut Rig, origin: Origin, request: Request) {
@@ -74,21 +76,13 @@ fn a_tcp_client_is_remembered_even_when_the_gateways_host_reboots() {
     assert_eq!(usage(&mut rig), KEPT, "it may have been another");
 }
 
-/// It was killed, or reset, or its proxy has closed the connection, or it has made way for another.
+/// It was killed, or reset, or its proxy has closed the connection.
 fn with_missing_client() -> impl Iterator<Item = Rig> {
-    let hung_up = [Parting::HangUp, Parting::CutOff].map(|how| {
+    [Parting::HangUp, Parting::CutOff].into_iter().map(|how| {
         let mut rig = with_remote_client();
         rig.lane.disconnect(SECOND, how);
         rig
-    });
-    let displaced = [Origin::Remote, Origin::Local(NEWCOMER)].map(|origin| {
-        let mut rig = with_remote_client();
-        rig.host.set_program(NEWCOMER, Program::BootedQemu);
-        come_and_go(&mut rig, origin, read(0));
-        assert_eq!(dismissed(&mut rig), [SECOND]);
-        rig
-    });
-    hung_up.into_iter().chain(displaced)
+    })
 }
 
 #[test]
@@ -122,25 +116,38 @@ fn a_tcp_client_that_is_killed_keeps_its_volume_in_use_until_that_is_released() 
 }
 
 #[test]
-fn a_tcp_client_is_dismissed_when_a_local_guest_writes() {
-    let mut rig = Rig::new();
-    rig.open(SECOND, VOLUME, Origin::Remote);
-    assert_eq!((rig.ask(read(0)), dismissed(&mut rig)), (filled(0), vec![]));
-    assert_eq!((rig.ask(write(0, 1)), dismissed(&mut rig)), (DONE, vec![SECOND]));
-    rig.submit_as(SECOND, write(0, 2));
-    rig.settle();
-    rig.save();
-    assert_eq!(rig.ask(read(0)), filled(1));
+fn a_second_guest_is_refused_though_one_of_the_two_cannot_be_known_again() {
+    use Program::{BootedQemu, Unseen};
+    let kinds = [None, Some(Unseen), Some(BootedQemu)];
+    for (first, second) in kinds.into_iter().flat_map(|it| kinds.map(|second| (it, second))) {
+        let mut rig = Rig::new();
+        rig.leave(CLIENT);
+        let [first, second] = [(first, 8), (second, 9)].map(|(program, number)| {
+            let guest = GuestId(if program == Some(Unseen) { 0 } else { number });
+            program.inspect(|&it| rig.host.set_program(guest, it));
+            program.map_or(Hello::remote(rig.id()), |_| Hello::local(VOLUME, guest))
+        });
+        assert_eq!(rig.greet(SECOND, first), ADMITTED);
+        assert!(
+            matches!(knock(&mut rig, second), Some(Verdict::Refused(_))),
+            "{first:?} {second:?}"
+        );
+        // A redial may come before its last connection is seen to end.
+        let verdict = rig.lane.greet(THIRD, first);
+        rig.lane.disconnect(SECOND, Parting::CutOff);
+        assert_eq!(verdict.or_else(|| rig.verdict(THIRD)), ADMITTED);
+    }
 }
 
 #[test]
-fn a_tcp_client_is_dismissed_when_a_local_write_has_waited_for_a_handover() {
-    let mut rig = Rig::new();
-    rig.open(SECOND, VOLUME, Origin::Remote);
-    crate::moving::ask_for_volume(&mut rig);
-    let tag = rig.begin(write(0, 1));
-    assert_eq!(rig.obey(), Some(Move::Keep));
-    assert_eq!((rig.answer(tag), dismissed(&mut rig)), (DONE, vec![SECOND]));
+fn a_tool_only_reads_while_a_tcp_client_may_send_a_write_again() {
+    for mut rig in with_missing_client().chain([with_remote_client()]) {
+        rig.open(CLIENT, VOLUME, Origin::Local(GUEST));
+        assert_eq!(
+            (rig.ask(write(0, 1)), rig.ask(read(0))),
+            (Some(Err(Error::ReadOnly)), filled(0))
+        );
+    }
 }
 
 #[test]

@@ -39,6 +39,7 @@ pub struct Rig {
     pub gateway: GatewayId,
     pub revision: u64,
     pub tenure: Tenure,
+    pub release: holdfast_format::Release,
     pub managers_up: bool,
     /// Messages other than pings that the lane has sent to shards.
     pub messages: u64,
@@ -164,6 +165,7 @@ impl Rig {
             gateway,
             revision: 10,
             tenure: Tenure::default(),
+            release: Default::default(),
             managers_up: true,
             messages: 0,
             reports: 0,
@@ -317,7 +319,7 @@ impl Rig {
                 horizon: 0,
                 latest: vec![version],
                 groups: 1,
-                ..<_>::default()
+                release: self.release,
             },
             tenure: self.tenure.since,
             grants: grant.into_iter().chain(self.neighbours.clone()).collect(),

@@ -16,9 +16,17 @@ fn a_found_write_takes_no_volume() {
     for host in [A, B] {
         let mut hosts = Hosts::new(Frontend::VhostUser);
         let (source, destination) = (hosts.run(A, BootedQemu), hosts.run(host, IncomingQemu));
-        assert!(takes(&mut hosts, source, MayHaveLeft) && !takes(&mut hosts, destination, Unknown));
+        assert!(
+            takes(&mut hosts, source, MayHaveLeft)
+                && takes(&mut hosts, destination, Unknown) == (host == B)
+        );
+        if takes(&mut hosts, destination, Unknown) {
+            assert_eq!(hosts.ask(destination, read(0)), filled(0));
+            assert_eq!((hosts.ask(destination, write(0, 1)), hosts.holder()), (None, A));
+        }
         hosts.quit(source);
         assert!(!takes(&mut hosts, destination, MayNotHaveBegun), "its source may have gone on");
+        assert!(!takes(&mut hosts, destination, Life::MayHaveArrived));
         assert!(takes(&mut hosts, destination, Unknown) && takes(&mut hosts, destination, Here));
     }
 }
@@ -42,4 +50,6 @@ fn an_unseen_source_may_have_a_destination_beside_it() {
     let mut hosts = Hosts::new(Frontend::VhostUser);
     let guest = hosts.run(A, Unseen);
     assert!(takes(&mut hosts, guest, Unknown) && !takes(&mut hosts, guest, MayHaveLeft));
+    hosts.run(B, IncomingQemu);
+    assert!(!takes(&mut hosts, guest, MayHaveLeft), "the migration may be its twin's");
 }

@@ -34,6 +34,9 @@ pub struct AttachmentInfo {
     pub state: AttachmentState,
     /// For NBD, on the gateway's host.
     pub uri: String,
+    /// For vhost-user-blk, on the gateway's host.
+    #[serde(default)]
+    pub vhost_user_socket: String,
     /// The attachment from which its guest is to migrate, if that was said.
     pub from: Option<String>,
     /// Its gateway has reported it, so guests can connect.

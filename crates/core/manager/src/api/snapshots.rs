@@ -94,6 +94,9 @@ pub struct ExportInfo {
     pub id: VolumeId,
     pub gateway: String,
     pub uri: String,
+    /// For vhost-user-blk, on the gateway's host.
+    #[serde(default)]
+    pub vhost_user_socket: String,
     pub serving: bool,
     pub clients: u32,
     /// Its connections over TCP.

@@ -4,6 +4,7 @@
 //! swap, while no gateway knows the volume by it.
 
 use holdfast_block::VolumeId;
+use holdfast_map::VolumeSpec;
 use twox_hash::XxHash3_64;
 
 use super::{Step, checks, layers, volumes};
@@ -82,8 +83,18 @@ pub fn change<'a>(
     Ok(Step::Edit(give(map, volume.clone(), to)))
 }
 
+/// For a name that is too long to be its own serial number. Such names often differ only at the end.
+pub fn serial_for(name: &str) -> Option<String> {
+    let hash = XxHash3_64::oneshot(name.as_bytes()) as u32;
+    (name.len() > VolumeSpec::SERIAL_BYTES).then(|| format!("{name:.11}-{hash:08x}"))
+}
+
 /// The name must be free. As in a creation, swapping the counter keeps it so.
 pub fn give(map: &Mirror, mut renamed: VolumeRecord, name: &str) -> Edit {
+    let VolumeSpec { name: old, serial, .. } = &mut renamed.spec;
+    if old != name && (serial.is_none() || **serial == serial_for(old)) {
+        **serial = serial_for(name);
+    }
     renamed.spec.name = name.to_owned();
     map.put(Record::LastVolume(map.last_volume)).and(layers::save(map, renamed))
 }

@@ -284,6 +284,12 @@ fn describe_with(
             id,
             gateway: gateway.info.name.clone(),
             uri: gateway.info.uri(&volume.export_name(snapshot), attachment),
+            vhost_user_socket: gateway.info.vhost_user_socket(
+                &volume.export_name(snapshot),
+                attachment,
+                false,
+                view.map.active_release(),
+            ),
             serving: report
                 .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
             clients: report.map_or(0, |it| it.clients),

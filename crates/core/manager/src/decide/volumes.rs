@@ -127,7 +127,7 @@ impl<'a> Creation<'a> {
             below: Layers::default(),
             cache: new.cache,
             limits: new.limits,
-            serial: new.serial.clone().into(),
+            serial: new.serial.clone().or_else(|| super::names::serial_for(&new.name)).into(),
             reconnected_at_bytes: 0.into(),
         };
         let (history, attachments) = (History::default(), Attachments::default());

@@ -316,3 +316,13 @@ fn a_grant_is_sent_again_when_another_gateway_has_been_upgraded() {
     let sent = grants(&mut world, "host");
     assert_eq!(Vec::from_iter(sent.iter().map(|it| it.attachments.deposed.len())), [0]);
 }
+
+#[test]
+fn long_names_that_begin_alike_get_different_serial_numbers() {
+    let mut world = World::healthy(3, 3, 1);
+    let [data, log] = ["data", "log"]
+        .map(|it| world.volume(0, create(&format!("harrowgate-shop--db-{it}"), SIZE, 1)));
+    assert!(data.serial != log.serial && log.serial.len() == 20);
+    let rename = Request::Rename { name: log.name, id: log.id, to: "log".into() };
+    assert_eq!(world.volume(0, rename).serial, "log");
+}

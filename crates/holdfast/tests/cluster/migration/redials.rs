@@ -52,11 +52,15 @@ impl Pair {
         self.source.await_status("postmigrate")
     }
 
-    /// Both ends are left with that write in their rings.
-    fn migrate_while_writing(&mut self, word: &str) -> Result<()> {
+    fn write_without_a_gateway(&mut self, word: &str) -> Result<()> {
         self.cluster.kill(&["gateway1"])?;
         self.source.run(&format!("({}; touch /written) >/dev/null 2>&1 &", write(word)))?;
-        self.source.run("until grep -q '1$' /sys/block/vda/inflight; do sleep 0.1; done")?;
+        self.source.run("until grep -q '1$' /sys/block/vda/inflight; do sleep 0.1; done").map(drop)
+    }
+
+    /// Both ends are left with that write in their rings.
+    fn migrate_while_writing(&mut self, word: &str) -> Result<()> {
+        self.write_without_a_gateway(word)?;
         self.begin()?;
         self.finish()?;
         self.cluster.start(&["gateway1"])
@@ -99,8 +103,8 @@ fn a_destination_that_never_ran_neither_takes_the_volume_nor_writes() -> Result<
 #[test]
 fn a_destination_that_has_redialled_goes_on_with_the_write_that_came_with_it() -> Result<()> {
     let mut pair = Pair::new()?;
-    pair.restart_destinations_gateway()?;
     pair.migrate_while_writing("older")?;
+    pair.restart_destinations_gateway()?;
     pair.destination.monitor().call("cont", json!({}))?;
     pair.destination.run(AWAIT_WRITE)?;
     pair.destination.run(&write("newer"))?;
@@ -129,6 +133,24 @@ fn a_guest_that_leaves_without_its_dirty_log_gets_errors_and_a_reload_waits() ->
         pair.cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_guest_that_was_answered_while_paused_can_be_loaded() -> Result<()> {
+    let mut pair = Pair::new()?;
+    pair.write_without_a_gateway("older")?;
+    pair.source.monitor().call("stop", json!({}))?;
+    pair.cluster.start(&["gateway1"])?;
+    let log = pair.cluster.dir().join("logs/gateway1.log");
+    // Without that, the load below must show the harm.
+    _ = eventually("a second redial", || {
+        Ok(std::fs::read_to_string(&log)?.contains("may be paused").then_some(()))
+    });
+    pair.begin()?;
+    pair.finish()?;
+    pair.destination.monitor().call("cont", json!({}))?;
+    pair.destination.run(AWAIT_WRITE)?;
+    pair.cluster.finish()
 }
 
 #[test]

@@ -46,7 +46,7 @@ pub struct Directory {
     is_alias: bool,
     /// Of the sockets that the last process left, each with an id that stands in for its volume's.
     pub former_names: Vec<(VolumeId, String)>,
-    /// The named attachments for which it left sockets.
+    /// The ids for which it left sockets.
     pub former_ids: Vec<AttachmentId>,
     state: Mutex<State>,
     _lock: File,
@@ -61,6 +61,7 @@ struct State {
     unclaimed: BTreeMap<PathBuf, UnixListener>,
     /// Names whose sockets only give errors, to the guests of a volume that has left.
     vacated: BTreeMap<String, VolumeId>,
+    id_owners: BTreeMap<AttachmentId, VolumeId>,
     lanes_starting: u16,
     /// A second handle on each volume's NBD socket, which outlives its lane.
     spares: BTreeMap<String, OwnedFd>,
@@ -83,6 +84,7 @@ impl Directory {
             origins: BTreeMap::new(),
             unclaimed,
             vacated: BTreeMap::new(),
+            id_owners: BTreeMap::new(),
             lanes_starting: lanes,
             spares: BTreeMap::new(),
         };
@@ -147,13 +149,31 @@ impl Directory {
         Some(listeners)
     }
 
-    /// A vhost-user client cannot say what it wants, so a named attachment has a socket of its own.
-    pub fn publish_id(&self, id: AttachmentId) -> io::Result<UnixListener> {
-        bind(&id_socket_path(&self.dir, id))
+    /// A vhost-user client cannot say what it wants, so each id has a socket of its own. A snapshot's passes
+    /// from one export to the next, whichever lanes they have.
+    pub fn publish_id(
+        &self,
+        id: AttachmentId,
+        owner: VolumeId,
+        is_live: bool,
+    ) -> io::Result<UnixListener> {
+        let mut state = self.state();
+        if !is_live && state.id_owners.contains_key(&id) {
+            return Err(io::ErrorKind::AddrInUse.into());
+        }
+        bind(&id_socket_path(&self.dir, id)).inspect(|_| _ = state.id_owners.insert(id, owner))
     }
 
-    pub fn withdraw_id(&self, id: AttachmentId) {
-        let _ = fs::remove_file(id_socket_path(&self.dir, id));
+    pub fn owner_of(&self, id: AttachmentId) -> Option<VolumeId> {
+        self.state().id_owners.get(&id).copied()
+    }
+
+    pub fn withdraw_id(&self, id: AttachmentId, owner: VolumeId) {
+        let mut state = self.state();
+        if state.id_owners.get(&id) == Some(&owner) {
+            state.id_owners.remove(&id);
+            let _ = fs::remove_file(id_socket_path(&self.dir, id));
+        }
     }
 
     pub fn is_vacated_by(&self, volume: VolumeId, name: &str) -> bool {

@@ -86,10 +86,15 @@ pub fn program(guest: GuestId, name: &str, id: AttachmentId) -> io::Result<Progr
         let is_visible = fs::read(format!("/proc/{}/cmdline", pid(guest))).is_ok();
         !started_at(guest).is_zero() && (is_visible || !may_be_running(guest))
     };
-    Ok(match program_started_by(&command_line, &[name, &id.socket_stem()]) {
-        Program::Unseen if is_ending() => Program::Other,
-        program => program,
-    })
+    Ok(
+        match program_started_by(
+            &command_line,
+            &[name, &id.socket_stem(), &id.lasting(name).socket_stem()],
+        ) {
+            Program::Unseen if is_ending() => Program::Other,
+            program => program,
+        },
+    )
 }
 
 /// The path may stand in a URI, a list of options or JSON, and may be relative.
@@ -107,7 +112,9 @@ fn names_socket(command_line: &str, stem: &str) -> bool {
 fn program_started_by(command_line: &str, stems: &[&str]) -> Program {
     let mut words = command_line.split('\0');
     let name = words.next().and_then(|path| path.rsplit('/').next()).unwrap_or_default();
-    let is_qemu = name.starts_with("qemu-system-") || ["qemu-kvm", "kvm"].contains(&name);
+    let is_qemu = name.starts_with("qemu-system-")
+        || ["qemu-kvm", "kvm"].contains(&name)
+        || words.clone().any(|word| ["-blockdev", "-drive", "-chardev"].contains(&word));
     let is_incoming = words.any(|word| ["-incoming", "--incoming"].contains(&word));
     if name.is_empty() {
         Program::Unseen
@@ -144,6 +151,8 @@ mod tests {
             ("/usr/libexec/qemu-kvm -incoming defer path=db.sock", Program::IncomingQemu),
             ("/usr/libexec/qemu-kvm -incoming defer path=/run/~3.7.vblk", Program::IncomingQemu),
             ("/usr/libexec/qemu-kvm -incoming defer path=other.sock", Program::BootedQemu),
+            ("/opt/vmm -blockdev driver=nbd", Program::BootedQemu),
+            ("qemu-storage-daemon --blockdev driver=nbd", Program::QemuTool),
             ("qemu-img convert", Program::QemuTool),
             ("nbdcopy", Program::Other),
             ("", Program::Unseen),

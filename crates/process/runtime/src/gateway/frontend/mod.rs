@@ -41,6 +41,11 @@ pub trait Frontend: Send {
 
     fn wake(&mut self, signal: Signal) -> Result<(), End>;
 
+    /// Has the connection fail soon if its client has gone without a word.
+    fn probe(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// It makes no system call.
     fn input(&self) -> Input;
 
@@ -106,6 +111,8 @@ pub struct Seat {
     pub serial: String,
     pub closer: Closer,
     pub buffered: Buffered,
+    /// The gateway would know another connection of the same process.
+    pub is_seen: bool,
     pub migrations: Migrations,
 }
 

@@ -72,7 +72,8 @@ impl Negotiated {
     }
 }
 
-pub fn open(socket: UnixStream, seat: Seat) -> io::Result<Box<dyn Frontend>> {
+pub fn open(socket: UnixStream, mut seat: Seat) -> io::Result<Box<dyn Frontend>> {
+    seat.export.multi_conn = seat.is_seen || seat.export.read_only;
     let socket: Box<dyn Socket> = match descriptors::are_refused(&socket) {
         true => Box::new(socket),
         false => Box::new(Wary::new(socket, seat.closer.clone())),
@@ -220,6 +221,10 @@ impl Frontend for Nbd {
         Ok(())
     }
 
+    fn probe(&self) -> io::Result<()> {
+        self.socket.probe()
+    }
+
     fn input(&self) -> Input {
         let can_go_on = self.may_have_input || !self.session.wants_input();
         if can_go_on && !self.session.is_saturated() { Input::Ready } else { Input::Quiet }
@@ -289,7 +294,7 @@ impl Frontend for Nbd {
 
     fn update(&mut self, export: &Export) {
         self.session.grow(export.size);
-        self.export.clone_from(export);
+        self.export = Export { multi_conn: self.export.multi_conn, ..export.clone() };
     }
 
     fn held_bytes(&self) -> usize {

@@ -7,6 +7,7 @@
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
 
 use holdfast_nbd::server::Session;
 use mio::event::Source;
@@ -22,6 +23,11 @@ pub trait Socket: Write + Source + Send {
     /// Returns whether it has taken all that the session has to say.
     fn send(mut self: &mut Self, session: &mut Session) -> io::Result<bool> {
         session.write_to(&mut self)
+    }
+
+    /// Has the connection fail soon if its other end has gone without a word.
+    fn probe(&self) -> io::Result<()> {
+        Ok(())
     }
 
     /// Given how many bytes it has taken, says which of them are not yet delivered. The range counts
@@ -44,6 +50,10 @@ impl Socket for UnixStream {
 }
 
 impl Socket for TcpStream {
+    fn probe(&self) -> io::Result<()> {
+        probe(self)
+    }
+
     fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
         session.receive(self.as_fd())
     }
@@ -54,6 +64,10 @@ impl Socket for TcpStream {
 }
 
 impl Socket for TlsStream {
+    fn probe(&self) -> io::Result<()> {
+        probe(self.socket())
+    }
+
     fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
         let room = session.input_room();
         let (bytes, room) = (self.read(room)?, room.len());
@@ -65,6 +79,12 @@ impl Socket for TlsStream {
         let unsent = self.unsent()?;
         Ok(unsent.start.saturating_sub(unacknowledged(self.socket())?)..unsent.end)
     }
+}
+
+fn probe(socket: &TcpStream) -> io::Result<()> {
+    const EVERY: Duration = Duration::from_secs(1);
+    rustix::net::sockopt::set_tcp_keepintvl(socket, EVERY)?;
+    Ok(rustix::net::sockopt::set_tcp_keepidle(socket, EVERY)?)
 }
 
 /// How many of the bytes that were written to the socket its peer has yet to acknowledge.

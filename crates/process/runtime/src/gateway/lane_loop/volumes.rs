@@ -60,6 +60,12 @@ impl Exported {
     }
 }
 
+/// The ids that an attachment has sockets for, each with its volume or export.
+fn socket_ids(id: AttachmentId, name: &str, is_named: bool) -> Vec<(AttachmentId, VolumeId)> {
+    let ids = [id.lasting(name)].into_iter().chain(is_named.then_some(id));
+    ids.map(|it| (it, id.volume)).collect()
+}
+
 /// Trying again would take the volumes whenever the other machine is silent for a few seconds.
 fn yield_to_twin() -> ! {
     tracing::error!(
@@ -85,7 +91,6 @@ impl LaneLoop {
                 Event::Baselines { volume, snapshots } => {
                     self.update(volume, |it| it.contexts = frontend::contexts(&snapshots));
                 }
-                Event::Dismissed(client) => drop(self.remove(Token(client.0 as usize))),
                 Event::Detached { volume, .. } => self.withdraw(volume),
             }
         }
@@ -110,7 +115,7 @@ impl LaneLoop {
             self.shared.directory.note_origin(spec.id, origin);
         }
         // The socket that has the id comes first: whoever finds the others may count on it.
-        let own = self.named_attachment(spec.id).map_or(Ok(()), |id| self.listen_by_id(id));
+        let own = self.live_ids(spec.id).into_iter().try_for_each(|it| self.listen_by_id(it, true));
         let published = own.and_then(|()| {
             PROTOCOLS.into_iter().try_for_each(|protocol| {
                 let socket = self.shared.directory.publish(spec, protocol)?;
@@ -209,21 +214,37 @@ impl LaneLoop {
     }
 
     fn review_id_sockets(&mut self) {
-        let live = self.volumes.keys().filter_map(|&volume| self.named_attachment(volume));
-        let lost = self.lane.stranded().filter(|note| note.is_named).map(|note| note.attachment);
-        let unknown = self.former_ids.iter().copied().filter(|_| self.lane.has_unknown_guests());
-        let wanted: BTreeSet<_> = live.chain(lost).chain(unknown).collect();
-        let needless = self.id_sockets.extract_if(.., |id, _| !wanted.contains(id));
-        for (id, token) in needless.collect::<Vec<_>>() {
-            self.shared.directory.withdraw_id(id);
-            self.stop_listening(token);
+        let lost = self
+            .lane
+            .stranded()
+            .flat_map(|it| socket_ids(it.attachment, it.name.as_str(), it.is_named));
+        let unknown = self.former_ids.iter().filter(|_| self.lane.has_unknown_guests());
+        let ended =
+            lost.chain(unknown.map(|&it| (it, it.volume))).map(|(id, owner)| (id, (owner, false)));
+        let live = self
+            .volumes
+            .keys()
+            .flat_map(|&it| self.live_ids(it))
+            .map(|(id, owner)| (id, (owner, true)));
+        let wanted: BTreeMap<_, _> = ended.chain(live).collect();
+        for (id, token) in self.id_sockets.clone() {
+            let owner = self.listeners[&token].volume;
+            let owners = [wanted.get(&id).map(|it| it.0), self.shared.directory.owner_of(id)];
+            if owners != [Some(owner); 2] {
+                self.id_sockets.remove(&id);
+                self.shared.directory.withdraw_id(id, owner);
+                self.stop_listening(token);
+            }
         }
         // One that fails is tried again.
-        wanted.into_iter().for_each(|id| _ = self.listen_by_id(id));
+        wanted
+            .into_iter()
+            .for_each(|(id, (owner, is_live))| _ = self.listen_by_id((id, owner), is_live));
     }
 
-    fn named_attachment(&self, volume: VolumeId) -> Option<AttachmentId> {
-        self.lane.attachment(volume).filter(|_| self.lane.is_named(volume))
+    fn live_ids(&self, volume: VolumeId) -> Vec<(AttachmentId, VolumeId)> {
+        let (name, is_named) = (&self.volumes[&volume].export.name, self.lane.is_named(volume));
+        self.lane.attachment(volume).map_or(Vec::new(), |it| socket_ids(it, name, is_named))
     }
 
     fn listen_by_name(
@@ -244,16 +265,20 @@ impl LaneLoop {
         Ok(())
     }
 
-    fn listen_by_id(&mut self, id: AttachmentId) -> io::Result<()> {
-        if !self.id_sockets.contains_key(&id) {
+    fn listen_by_id(
+        &mut self,
+        (id, volume): (AttachmentId, VolumeId),
+        is_live: bool,
+    ) -> io::Result<()> {
+        if self.shared.directory.owner_of(id) != Some(volume) {
             let token = self.start_listening(Listener {
-                socket: self.shared.directory.publish_id(id)?,
-                volume: id.volume,
+                socket: self.shared.directory.publish_id(id, volume, is_live)?,
+                volume,
                 protocol: Protocol::VhostUser,
                 asked: Asked::Attachment(id),
                 closer: Closer::default(),
             })?;
-            self.id_sockets.insert(id, token);
+            self.id_sockets.insert(id, token).into_iter().for_each(|old| self.stop_listening(old));
         }
         Ok(())
     }

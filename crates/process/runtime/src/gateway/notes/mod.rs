@@ -8,7 +8,7 @@ mod release_1;
 use std::collections::BTreeSet;
 use std::io;
 
-use holdfast_gateway::{Frontend, GuestId, Name, Note, Program, Standing};
+use holdfast_gateway::{EVERY_VOLUME, Frontend, GuestId, Name, Note, Program, Standing};
 
 use super::ledger::{LENGTH, Ledger};
 
@@ -134,7 +134,15 @@ pub fn recall(
             needless.push(line);
         } else if !line.starts_with(LENGTH) && !line.ends_with(BARRED) {
             let note = release_1::parse(&line).ok_or_else(unparsable)?;
-            old_notes.push((line, Note { program: program(&note)?, ..note }));
+            // Release 1 called a guest hung up once it had barred it.
+            let has_bar =
+                |name| !ledger.after(&format!("{}.{name}{BARRED}", note.guest.0)).is_empty();
+            let is_barred = [note.name.as_str(), EVERY_VOLUME].into_iter().any(has_bar);
+            let program = program(&note)?;
+            let is_lost =
+                is_barred && note.standing == Standing::Closed && program != Program::Unseen;
+            let standing = if is_lost { Standing::Lost } else { note.standing };
+            old_notes.push((line, Note { program, standing, ..note }));
         }
     }
     for (line, note) in old_notes {
@@ -205,6 +213,14 @@ mod tests {
         assert_eq!(lines, expected);
         let (again, lines) = with_lines(&expected);
         assert_eq!((again.unwrap(), lines), (notes.unwrap(), expected.map(String::from).into()));
+    }
+
+    #[test]
+    fn a_guest_that_release_1_barred_has_lost_its_disk() {
+        for bar in ["13.db.barred", "13.@.barred"] {
+            let (notes, _) = with_lines(&["13.3.0.2.0.4.3.true.true.false.false.db.resident", bar]);
+            assert_eq!(notes.unwrap().first().unwrap().standing, Standing::Lost);
+        }
     }
 
     #[test]

@@ -1,0 +1,59 @@
+//! Settings that outlast the volume or the snapshot that they were printed for.
+
+use anyhow::{Result, ensure};
+use holdfast_campaign::{Cluster, eventually};
+
+use crate::libvirt::{attribute, run_hook};
+use crate::qemu::{FRONTENDS, INCOMING, Qemu, arguments, expect_refusal};
+use crate::support::spec;
+
+#[test]
+fn a_domain_gets_no_namesake_of_its_volume_or_its_snapshot() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let create = || {
+        cluster
+            .run("volume create disk --size 4M")
+            .and_then(|_| cluster.run("snapshot create disk@s"))
+    };
+    create()?;
+    let mut domains = Vec::new();
+    for disk in ["disk", "disk --vhost-user", "disk@s --vhost-user"] {
+        let xml = cluster.run(&format!("volume libvirt-xml {disk}"))?;
+        cluster.run(&format!("volume detach {}", disk.trim_end_matches(" --vhost-user")))?;
+        run_hook(&cluster, "prepare", &xml, "cluster.toml")?;
+        domains.push(xml);
+    }
+    let sockets = || domains[1..].iter().map(|it| std::path::Path::new(attribute(it, "path=")));
+    sockets().try_for_each(|it| holdfast_vhost::Client::connect(it).map(drop))?;
+    cluster.run("volume detach disk@s")?;
+    eventually("the delete", || cluster.run("volume delete disk --with-snapshots").map(Some))?;
+    create()?;
+    ["disk", "disk@s"]
+        .iter()
+        .try_for_each(|it| cluster.run(&format!("volume uri {it}")).map(drop))?;
+    for xml in &domains {
+        for operation in ["prepare", "migrate"] {
+            let said = format!("{:?}", run_hook(&cluster, operation, xml, "cluster.toml"));
+            ensure!(said.contains("has been deleted or renamed"), "{said}");
+        }
+    }
+    eventually("their sockets to go", || Ok((!sockets().any(|it| it.exists())).then_some(())))?;
+    cluster.finish()
+}
+
+#[test]
+fn a_guest_is_restored_only_with_settings_that_have_its_volumes_id() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 4M")?;
+    for frontend in FRONTENDS {
+        let disk = arguments(&cluster, 1, frontend)?;
+        let id = &disk[disk.find('~').expect("it has an id")..];
+        let bare = match id.split_once(".vblk") {
+            Some((stem, _)) => disk.replace(stem, "disk"),
+            None => disk.replace(id.split(',').next().expect("it has a beginning"), ""),
+        };
+        expect_refusal(&cluster, 1, || Qemu::with(&bare, INCOMING), "only by a name")?;
+        Qemu::with(&disk, INCOMING)?.quit()?;
+    }
+    cluster.finish()
+}

@@ -36,6 +36,7 @@ pub fn add_snapshots(
                 layers: layers.clone(),
                 exports: Vec::new(),
                 was_cloned: false,
+                shared_exports: Default::default(),
                 trashed: None.into(),
             });
             layers::start_layer(&map, &mut volume, layers);

@@ -162,7 +162,7 @@ pub fn export(
         let copied =
             client.await_export(&snapshot, &export, timeout).map_err(Into::into).and_then(copy);
         if before.iter().all(|it| it.id != export.id) {
-            let ended = if_found(client.end_idle_export(&snapshot, &export));
+            let ended = if_found(client.end_own_export(&snapshot, &export));
             let left = format!("{name} can still be read on gateway {}", export.gateway);
             let remedy = format!("end that with `holdfast volume detach {name}`");
             match ended {

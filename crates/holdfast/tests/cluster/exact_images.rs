@@ -94,6 +94,19 @@ fn an_export_leaves_a_volume_on_its_host() -> Result<()> {
 }
 
 #[test]
+fn a_snapshot_that_is_asked_for_during_its_export_stays_readable() -> Result<()> {
+    let cluster = with_image(MIB)?;
+    shell::run(&mut bash(&cluster, "$H volume import in.raw db; $H snapshot create db@s"))?;
+    shell::run(&mut with_copy(
+        &cluster,
+        "export db@s out.raw",
+        "holdfast volume uri db@s >uri; copy",
+    )?)?;
+    shell::run(&mut bash(&cluster, r#"qemu-img compare in.raw "$(cat uri)""#))?;
+    cluster.finish()
+}
+
+#[test]
 fn an_export_outlasts_a_reload_of_its_gateway() -> Result<()> {
     let cluster = with_image(24 * MIB)?;
     shell::run(&mut bash(&cluster, "$H volume import in.raw db; $H snapshot create db@s"))?;

@@ -97,6 +97,9 @@ pub struct ExportInfo {
     /// For vhost-user-blk, on the gateway's host.
     #[serde(default)]
     pub vhost_user_socket: String,
+    /// More than one request has been given it, so whoever made it should leave it.
+    #[serde(default)]
+    pub shared: bool,
     pub serving: bool,
     pub clients: u32,
     /// Its connections over TCP.

@@ -81,6 +81,7 @@ fn add<'a>(
         layers,
         exports: Vec::new(),
         was_cloned: false,
+        shared_exports: Default::default(),
         trashed: None.into(),
         kind: Default::default(),
     });
@@ -197,16 +198,26 @@ fn or_purge(why: Error) -> Error {
     ))
 }
 
+/// `made` remembers the export that this call has planned, which it does not take for another's.
 pub fn export<'a>(
     map: &'a Mirror,
     name: &SnapshotName,
     gateway: Option<&str>,
     entropy: u64,
+    made: &mut Option<u64>,
 ) -> Result<Step<Found<'a>>, Error> {
     let (volume, snapshot) = lookup::ready_snapshot(map, name)?;
     let gateway = lookup::gateway(map, gateway)?.id();
-    if snapshot.exports.iter().any(|&(at, _)| at == gateway) {
-        return Ok(Step::Done((volume, snapshot)));
+    if let Some(&(_, id)) = snapshot.exports.iter().find(|it| it.0 == gateway) {
+        let is_news = *made != Some(id.0) && !snapshot.shared_exports.contains(&id);
+        if !is_news || map.active_release() < holdfast_format::Release::THREE {
+            return Ok(Step::Done((volume, snapshot)));
+        }
+        let shared = with(volume, snapshot, |it| {
+            it.shared_exports.retain(|&id| it.exports.iter().any(|it| it.1 == id));
+            it.shared_exports.push(id);
+        });
+        return Ok(Step::Edit(layers::save(map, shared)));
     }
     if volume.history.exports().count() >= MOST_EXPORTS {
         return Err(ErrorKind::Conflict.because(format!(
@@ -216,6 +227,7 @@ pub fn export<'a>(
     }
     checks::check_room_at(map, gateway)?;
     let id = volumes::id_after(map.last_volume, entropy)?;
+    *made = Some(id.0);
     let exporting = with(volume, snapshot, |it| it.exports.push((gateway, id)));
     Ok(Step::Edit(map.put(Record::LastVolume(id)).and(layers::save(map, exporting))))
 }
@@ -290,6 +302,7 @@ fn describe_with(
                 false,
                 view.map.active_release(),
             ),
+            shared: snapshot.shared_exports.contains(&id),
             serving: report
                 .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
             clients: report.map_or(0, |it| it.clients),

@@ -78,6 +78,8 @@ pub struct Snapshot {
     pub was_cloned: bool,
     pub trashed: Since<2, Option<Box<Trashed>>>,
     pub kind: Since<2, SnapshotKind>,
+    /// The exports that a second request has been given. Some may have ended.
+    pub shared_exports: Since<3, Vec<VolumeId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

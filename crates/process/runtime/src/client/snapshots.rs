@@ -195,6 +195,16 @@ impl Client {
         }
     }
 
+    /// As [`Self::end_idle_export`]. It also stays if another has asked for it, whose guest need not be connected.
+    pub fn end_own_export(
+        &self,
+        snapshot: &SnapshotName,
+        export: &ExportInfo,
+    ) -> Result<bool, Error> {
+        let now = self.watch_export(snapshot, export, SETTLE, |it| it.shared || it.clients == 0)?;
+        Ok(!now.is_some_and(|it| it.shared) && self.end_idle_export(snapshot, export)?)
+    }
+
     /// Whether it has ended. It stays if it has a reader.
     pub fn end_idle_export(
         &self,

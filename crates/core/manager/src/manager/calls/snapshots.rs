@@ -39,7 +39,8 @@ pub fn decide(
             snapshots::rollback(view, snapshot, *id, token.unwrap_or(drawn), *purge)?.map(shown)
         }
         Request::Export { snapshot, gateway } => {
-            snapshots::export(map, snapshot, gateway.as_deref(), drawn)?.map(snapshot_shown)
+            snapshots::export(map, snapshot, gateway.as_deref(), drawn, &mut call.first_number)?
+                .map(snapshot_shown)
         }
         Request::Unexport { snapshot } => {
             snapshots::unexport(map, snapshot, None)?.map(snapshot_shown)

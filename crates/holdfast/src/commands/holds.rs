@@ -11,7 +11,7 @@ use holdfast_runtime::client::{Client, Opening};
 const REPORTS_WITHIN: Duration = Duration::from_secs(1);
 
 /// The try that holds the volume, whether or not it is still running.
-fn last_try(volume: &VolumeInfo) -> Option<&AttachmentInfo> {
+pub fn last_try(volume: &VolumeInfo) -> Option<&AttachmentInfo> {
     volume
         .attachments
         .first()
@@ -57,12 +57,34 @@ pub fn hold(client: &Client, volume: &VolumeInfo, timeout: Duration) -> Result<O
         client.detach(&volume.name, false, timeout)?;
     }
     let holder = Some(format!("{FILLER}{}", humantime::format_rfc3339_nanos(SystemTime::now())));
-    let how = Attach { holder, force: last_try.is_some(), ..Attach::default() };
-    let own = taker.attach_guest(&volume.name, how, timeout)?;
+    let how = Attach { holder: holder.clone(), force: last_try.is_some(), ..Attach::default() };
+    let own = taker
+        .attach_guest(&volume.name, how, timeout)
+        .inspect_err(|_| drop(withdraw(client, volume, holder.as_deref(), timeout)))?;
     if let Some(last_try) = last_try {
         client.release(last_try.id.parse()?, true, timeout)?;
     }
     Ok(own)
+}
+
+/// Undoes a hold whose gateway never answered, if the volume was whole just before it.
+fn withdraw(
+    client: &Client,
+    before: &VolumeInfo,
+    holder: Option<&str>,
+    timeout: Duration,
+) -> Result<()> {
+    let now = client.show(&before.name)?;
+    if let Some(own) = last_try(&now).filter(|it| it.holder.as_deref() == holder)
+        && before.unfinished.is_none()
+        && last_try(before).is_none()
+        && now.generation == before.generation + 1
+    {
+        client.release(own.id.parse()?, true, timeout)?;
+        let how = finishing(&now, &now.name, false);
+        client.finish(&now.name, &Finish { accept_partial: true, ..how })?;
+    }
+    Ok(())
 }
 
 /// Succeeds only if the volume was still held, and every write has been saved.

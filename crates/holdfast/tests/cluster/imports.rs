@@ -196,9 +196,12 @@ fn a_slow_overwrite_takes_nothing_from_a_guest() -> Result<()> {
 
 #[test]
 fn an_overwrite_that_has_written_nothing_leaves_the_volume_as_it_was() -> Result<()> {
-    let cluster = Cluster::up(spec())?;
+    let mut cluster = Cluster::up(spec())?;
     cluster.run("volume create db --size 1M")?;
     let import = "$H volume import - db --size 1M --overwrite </dev/null";
+    cluster.kill(&["gateway1"])?;
+    refused(&mut bash(&cluster, &format!("{import} --timeout 1s")), "gateway1")?;
+    cluster.start(&["gateway1"])?;
     refused(&mut bash(&cluster, import), "ended after 0")?;
     cluster.run("volume uri db")?;
     for import in [&import.replace("null", "urandom"), import] {

@@ -20,6 +20,11 @@ pub enum Unfinished {
     Mixed,
 }
 
+impl Unfinished {
+    /// Only managers may set it, but release 2 copies it into backups.
+    pub const LABEL: &str = crate::mirror::MIXED_LABEL;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Finish {

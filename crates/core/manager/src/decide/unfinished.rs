@@ -24,6 +24,13 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
     let needs_its_name =
         |name: &str| if names::is_of_an_import(name) { needs_whole(name) } else { Ok(()) };
     match request {
+        // Release 2's command line fills and names a new volume so, and may run until the upgrade is finished.
+        Attach { name, .. } | Rename { name, .. }
+            if names::is_of_an_import(name)
+                && map.active_release() < holdfast_format::Release::THREE =>
+        {
+            Ok(())
+        }
         Attach { name, how } => {
             let Some(volume) = map.volume_named(name) else { return Ok(()) };
             if !how.holder.as_ref().is_some_and(|it| it.starts_with(FILLER)) {

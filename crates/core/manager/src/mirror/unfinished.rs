@@ -10,7 +10,7 @@ use crate::api::{FILLER, Labels};
 pub const IMPORTING: &str = "_importing";
 /// Likewise the name of a snapshot in which a rollback has kept a mixture.
 pub const MIXTURE: &str = "_mixture.";
-/// The label of a volume that is being overwritten.
+/// The label of a volume that is being overwritten. Its value is the generation.
 pub const MIXED_LABEL: &str = "holdfast/half-overwritten";
 
 impl VolumeRecord {
@@ -18,17 +18,20 @@ impl VolumeRecord {
         self.spec.name.starts_with(IMPORTING) || self.is_mixed()
     }
 
-    /// Release 2 left no mark but the holder's name.
+    /// Release 2 left no mark but the holder's name. It does not heed the label either, which is void once that
+    /// release has given the volume to another.
     pub fn is_mixed(&self) -> bool {
-        let holder = self.attachments.holder.as_ref().and_then(|it| it.name.as_ref());
-        self.tenancy.labels.contains_key(MIXED_LABEL)
-            || (holder.is_some_and(|it| it.starts_with(FILLER))
-                && !self.spec.name.starts_with(IMPORTING))
+        let Some(holder) = &self.attachments.holder else {
+            let generation = self.tenancy.labels.get(MIXED_LABEL);
+            return generation.is_some_and(|it| it.parse().unwrap_or(u64::MAX) >= self.released);
+        };
+        holder.name.as_ref().is_some_and(|it| it.starts_with(FILLER))
+            && !self.spec.name.starts_with(IMPORTING)
     }
 
     pub fn mark_mixed(&mut self, is_mixed: bool) {
         match is_mixed {
-            true => self.tenancy.labels.insert(MIXED_LABEL.to_owned(), String::new()),
+            true => self.tenancy.labels.insert(MIXED_LABEL.to_owned(), self.generation.to_string()),
             false => self.tenancy.labels.remove(MIXED_LABEL),
         };
     }

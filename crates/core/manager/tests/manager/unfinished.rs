@@ -69,6 +69,20 @@ fn one_that_release_2_left_held_is_marked_when_its_hold_ends() {
 }
 
 #[test]
+fn a_mark_is_void_once_release_2_has_given_the_volume_to_a_guest() {
+    let mut world = detached();
+    run(&mut world, [fill()]);
+    for entry in world.etcd.entries.values_mut() {
+        if let Some(at) = entry.value.windows(FILLER.len()).position(|it| it == FILLER.as_bytes()) {
+            entry.value[at] = b'a';
+        }
+    }
+    world.managers.fill_with(|| ManagerNode::new(world.now));
+    world.run(10);
+    assert_eq!(show(&mut world).unfinished, None);
+}
+
+#[test]
 fn its_schedule_neither_takes_nor_expires_a_snapshot() {
     let mut world = scheduled(2);
     start(&mut world, 0, "a", 1);

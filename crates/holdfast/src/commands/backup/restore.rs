@@ -133,7 +133,8 @@ impl Target<'_> {
             let limits = serde_json::from_value(serde_json::to_value(limits)?)?;
             self.gateway.client.about(volume).limit(&volume.name, limits)?;
         }
-        let labels = labels.into_iter().map(|(key, value)| (key, Some(value)));
+        let labels = labels.into_iter().filter(|it| it.0 != Unfinished::LABEL);
+        let labels = labels.map(|(key, value)| (key, Some(value)));
         self.label(volume, labels.chain([(MARK_LABEL.into(), None)]))
     }
 

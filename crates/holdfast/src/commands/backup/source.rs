@@ -106,7 +106,10 @@ impl<'a> Source<'a> {
         let outcome =
             client.await_export(name, &export, self.gateway.timeout).map(|uri| read(&uri));
         if (self.is_for_backups(&name.name) || exports_before.iter().all(|it| it.id != export.id))
-            && let Err(error) = if_found(client.end_idle_export(name, &export))
+            && let Err(error) = if_found(match self.is_for_backups(&name.name) {
+                true => client.end_idle_export(name, &export),
+                false => client.end_own_export(name, &export),
+            })
         {
             eprintln!("warning: {error}; end the export with `holdfast volume detach {name}`");
         }

@@ -1,13 +1,33 @@
 //! The last step of an import. Invariant: the managers judge whether its writes were saved.
 
-use holdfast_manager::api::{Error, ErrorKind, Finish, VolumeInfo};
+use holdfast_manager::api::{Error, ErrorKind, Finish, VolumeInfo, VolumeSettings};
 use holdfast_trust::Role;
 
 use super::{Call, Client, volume_path};
 
 impl Client {
     pub fn finish(&self, name: &str, how: &Finish) -> Result<VolumeInfo, Error> {
-        self.add(&Call::post(volume_path(name, "/finish"), how))
+        match self.add(&Call::post(volume_path(name, "/finish"), how)) {
+            Err(why) if why.message.starts_with("there is no POST") => {
+                self.finish_at_release_2(name, how)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Its managers lack that request, and run beside this program during an upgrade.
+    fn finish_at_release_2(&self, name: &str, how: &Finish) -> Result<VolumeInfo, Error> {
+        let (looking, mut volume) = (self.as_of_now()?, self.show(name)?);
+        if (volume.id, volume.generation) != (how.id, how.generation)
+            || (volume.released != how.generation && !how.accept_partial)
+        {
+            return Err(ErrorKind::Conflict.because(format!("{name} was taken from this import")));
+        }
+        if let Some(to) = &how.name {
+            volume = looking.rename(&volume, to)?;
+        }
+        let settings = VolumeSettings { protected: Some(true), ..VolumeSettings::default() };
+        if how.protect { self.about(&volume).set(&volume.name, &settings) } else { Ok(volume) }
     }
 
     /// Its credential is a project's, so all that it sees or makes is in that project.

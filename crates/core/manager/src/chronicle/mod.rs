@@ -72,7 +72,7 @@ fn sample<'a>(lanes: impl Iterator<Item = &'a Traffic>) -> Sample {
 }
 
 fn busiest(view: View) -> Vec<BusyVolume> {
-    let mut all: Vec<_> = view.traffic().flat_map(|lane| &lane.busiest).collect();
+    let mut all: Vec<_> = view.busiest().map(|(_, traffic)| traffic).collect();
     all.sort_unstable_by_key(|traffic| Reverse(traffic.interest()));
     let named = all.into_iter().filter_map(|traffic| {
         let volume = view.map.volumes.get(&traffic.volume)?;

@@ -94,22 +94,20 @@ fn examine_guests(view: View, status: &mut Status) {
     let (mut by_cause, mut throttled) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
     let stopped = view.map.volumes_by_name().filter(|it| is_stopped_for_space(view, it));
     let stopped = Vec::from_iter(stopped.map(|it| it.spec.name.clone()));
-    for (lane, traffic) in view.traffic_by_lane() {
-        for stalled in traffic.busiest.iter().filter(|it| it.stalled_for >= Some(LONG)) {
-            let Some(volume) = view.map.served_as(lane.gateway, stalled.volume) else { continue };
-            let snapshot = volume.history.exported_as(stalled.volume);
-            let name = &volume.spec.name;
-            if snapshot.is_none() && stopped.binary_search(name).is_ok() {
-                continue;
-            } else if snapshot.is_none() && is_throttled(view, volume, stalled) {
-                throttled.insert(name);
-                continue;
-            }
-            by_cause
-                .entry(why_guests_wait(view, volume, lane.gateway, snapshot.is_some()))
-                .or_default()
-                .insert(snapshot.map_or(name.clone(), |it| format!("{name}@{}", it.name)));
+    for (lane, stalled) in view.busiest().filter(|(_, it)| it.stalled_for >= Some(LONG)) {
+        let Some(volume) = view.map.served_as(lane.gateway, stalled.volume) else { continue };
+        let snapshot = volume.history.exported_as(stalled.volume);
+        let name = &volume.spec.name;
+        if snapshot.is_none() && stopped.binary_search(name).is_ok() {
+            continue;
+        } else if snapshot.is_none() && is_throttled(view, volume, stalled) {
+            throttled.insert(name);
+            continue;
         }
+        by_cause
+            .entry(why_guests_wait(view, volume, lane.gateway, snapshot.is_some()))
+            .or_default()
+            .insert(snapshot.map_or(name.clone(), |it| format!("{name}@{}", it.name)));
     }
     for volume in view.map.volumes.values().filter(|it| is_short_of_memory(view, it)) {
         let Some(lane) = view.map.lane_of(volume) else { continue };

@@ -11,6 +11,7 @@ use holdfast_wire::Node;
 use holdfast_wire::control::{CopyState, LaneReport, Loss, Stall, ToManager, VolumeState};
 use holdfast_wire::traffic::{Counts, Traffic, VolumeTraffic};
 
+use crate::old_maps::restart_managers;
 use crate::server::{Bay, Server};
 use crate::snapshots::{clone, delete, run, take, world_with};
 use crate::volumes::{attach, lane, start, volume_report};
@@ -172,6 +173,37 @@ fn a_guest_that_gets_no_answers_is_named_although_every_group_serves() {
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.run(4);
     assert_says(&status_after(&mut world, 20), "get no answers: a group is not serving");
+}
+
+#[test]
+fn a_wait_that_was_reported_before_the_map_was_loaded_is_named() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    let volume = world.volume(0, attach("a", false)).id;
+    restart_managers(&mut world);
+    world.managers[0].cut_from_etcd = true;
+    let (per_second, stalled_for) = (Default::default(), Some(Duration::from_secs(20)));
+    let busiest = vec![VolumeTraffic { volume, per_second, commit_p99: None, stalled_for }];
+    let traffic = Traffic { busiest, ..Traffic::default() };
+    let report = LaneReport { traffic, ..LaneReport::default() };
+    world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+    world.managers[0].cut_from_etcd = false;
+    world.run(2);
+    let status = world.managers[0].core.status(world.now);
+    assert!(status.map_current);
+    assert_says(&status, "volume db get no answers");
+}
+
+#[test]
+fn a_manager_that_started_without_etcd_notices_its_return_within_seconds() {
+    let mut world = World::healthy(3, 3, 1);
+    restart_managers(&mut world);
+    world.managers[0].cut_from_etcd = true;
+    world.run(27);
+    world.managers[0].cut_from_etcd = false;
+    world.run(8);
+    assert!(world.managers[0].core.status(world.now).map_current);
 }
 
 /// A group that really lacks saved writes stops serving. A restart of the gateway would hide that loss.

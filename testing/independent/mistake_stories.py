@@ -12,15 +12,30 @@ from faults import (
     destroy_two_racks,
     extra_volume,
     fill,
-    holders,
+    find_blocks,
+    frozen,
     shuffled,
     story_alone,
 )
+from record import BLOCK, contents
 from workload import MIB, cover
 
 
 def all_drives(w):
     return [drive for server in w.cluster.named("server") for drive in w.cluster.drives(server)]
+
+
+def racks_holding(w, writes):
+    """By each write's id. The servers stand still meanwhile, or a copy could move to a drive that has been searched."""
+    firsts = {contents(write.id, write.offset, BLOCK): write.id for write in writes}
+    racks, servers = {write.id: set() for write in writes}, w.cluster.named("server")
+    with frozen(w, *servers):
+        for server in servers:
+            for drive in w.cluster.drives(server):
+                with open(drive, "rb") as file:
+                    for offset in find_blocks(drive, firsts.__contains__):
+                        racks[firsts[os.pread(file.fileno(), BLOCK, offset)]].add(w.cluster.layout[server]["rack"])
+    return racks
 
 
 @story_alone(light_load=True, drives=2)
@@ -39,10 +54,11 @@ def drives_change_racks(w):
         w.expect_service("from drives that have moved")
         if w.chance():
             cluster.wait_healthy()
+        writes = fill(w, guest, 12 * MIB)
         least = 2 if cluster.run("wait", "healthy", "--timeout", "1s").returncode else 3
-        for write in fill(w, guest, 12 * MIB):
-            if len(racks := {cluster.layout[server]["rack"] for server in holders(w, write)}) < least:
-                w.complain("5", f"write {write.id} was saved only in {racks}")
+        for write, racks in racks_holding(w, writes).items():
+            if len(racks) < least:
+                w.complain("5", f"write {write} was saved only in {racks}")
         dark = shuffled(w, cluster.racks)[1:]
         w.cut(*[server for rack in dark for server in cluster.named("server", rack)])
         w.outage(3)

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::{Cluster, Role, Spec, eventually, shell};
@@ -378,16 +378,28 @@ fn an_old_uri_reads_its_own_snapshot_or_nothing() -> Result<()> {
     cluster.finish()
 }
 
+/// A new cluster has written its catalogs several times. The overwritten blocks count until a drive's next checkpoint.
+fn settled_bytes(cluster: &Cluster) -> Result<usize> {
+    let mut last_change = (used_bytes(cluster)?, Instant::now());
+    eventually("the space in use to settle", || {
+        let used = used_bytes(cluster)?;
+        if used != last_change.0 {
+            last_change = (used, Instant::now());
+        }
+        Ok((last_change.1.elapsed() > Duration::from_secs(5)).then_some(used))
+    })
+}
+
 #[test]
 fn space_comes_back() -> Result<()> {
     let cluster = Cluster::up(spec())?;
-    let (empty, slack) = (used_bytes(&cluster)?, 4 * MIB);
+    let (empty, slack) = (settled_bytes(&cluster)?, 4 * MIB);
     let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
     for n in 0..4 {
         save(&mut disk, &noise(n, SIZE))?;
         cluster.run(&format!("snapshot create db@s{n}"))?;
     }
-    eventually("four copies", || Ok((used_bytes(&cluster)? >= 4 * SIZE).then_some(())))?;
+    eventually("four copies", || Ok((used_bytes(&cluster)? >= empty + 4 * SIZE).then_some(())))?;
     save(&mut disk, &noise(4, SIZE))?;
     (0..4).try_for_each(|n| cluster.run(&format!("snapshot delete db@s{n}")).map(drop))?;
     await_space_below(&cluster, empty + SIZE + slack)?;

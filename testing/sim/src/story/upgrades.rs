@@ -23,7 +23,7 @@ impl World<'_> {
             let is_old = |world: &Self| world.machines[id].build.release < NEW_RELEASE;
             if !is_old(self) || self.machines[id].role == Role::Etcd {
                 continue;
-            } else if self.ask(finish.clone())?.is_ok() && is_old(self) {
+            } else if self.try_to_finish_early(&finish)? && is_old(self) {
                 let name = self.machines[id].name.clone();
                 return Err(self.failure("an upgrade was finished beside an old build", name));
             }
@@ -44,5 +44,40 @@ impl World<'_> {
             let mut written = cores.flat_map(|(pid, core)| world.written_releases(pid, core));
             Ok(written.all(|it| it == NEW_RELEASE).then_some(()))
         })
+    }
+
+    fn try_to_finish_early(&mut self, finish: &Request) -> Result<bool, Failure> {
+        self.releases.upgrade = Upgrade::Asking;
+        let has_finished = self.ask(finish.clone())?.is_ok();
+        self.releases.upgrade = match self.may_have_finished_the_upgrade() {
+            true => Upgrade::Finishing,
+            false => Upgrade::Installing,
+        };
+        if has_finished {
+            self.tally.add("operator", "upgrade-finish-early", 1);
+        }
+        Ok(has_finished)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    /// Every machine comes back from the cut with the new build, while the operator is asking.
+    #[test]
+    fn a_cut_that_ends_the_last_old_build_lets_an_early_finish_succeed() -> Result<(), Failure> {
+        let mut scenario = Scenario::draw(0, Some(Profile::Mixed));
+        scenario.faults = vec![(crate::nemesis::Fault::ResetLinks, 1)];
+        let mut world = World::new(scenario, None);
+        world.boot()?;
+        (0..world.machines.len()).for_each(|id| {
+            let is_manager = world.machines[id].role == Role::Manager;
+            world.cut_for(id, millis(if is_manager { 50 } else { 1 }));
+        });
+        world.perhaps_finish_the_upgrade()?;
+        assert_eq!(world.tally.count("operator", "upgrade-finish-early"), 1);
+        Ok(())
     }
 }

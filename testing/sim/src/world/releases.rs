@@ -1,8 +1,8 @@
 //! Two releases in one cluster. An odd seed's is founded by the new one. An even seed's is founded by the old
 //! one's managers, and each other start of a program installs one of the two at random.
 //!
-//! Invariant: nothing is written at the new release before an operator has asked to finish the upgrade,
-//! and every message can be said in the older release of its two ends.
+//! Invariant: nothing is written at the new release before an operator has asked to finish the upgrade
+//! with no old build left, and every message can be said in the older release of its two ends.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +20,8 @@ pub enum Upgrade {
     Undecided,
     /// Only the new release is installed from now on.
     Installing,
+    /// Likewise, and an operator is asking to finish. Any restart may end the last old build meanwhile.
+    Asking,
     /// The new release may be active.
     Finishing,
 }
@@ -63,8 +65,17 @@ impl World<'_> {
         }
     }
 
+    pub fn may_have_finished_the_upgrade(&self) -> bool {
+        let mut programs = self.machines.iter().filter(|it| it.role != Role::Etcd);
+        match self.releases.upgrade {
+            Upgrade::Undecided | Upgrade::Installing => false,
+            Upgrade::Asking => programs.all(|it| it.build.release == NEW_RELEASE),
+            Upgrade::Finishing => true,
+        }
+    }
+
     pub(super) fn check_written_release(&mut self, pid: Pid, core: &Core) {
-        if self.releases.upgrade != Upgrade::Finishing
+        if !self.may_have_finished_the_upgrade()
             && self.written_releases(pid, core).any(|it| it > OLD_RELEASE)
         {
             self.fail(

@@ -100,7 +100,11 @@ pub fn remove(view: View, place: &Place, give_up_blocks: bool) -> Outcome {
     let (map, scope) = (view.map, super::slots::find_to_remove(view, place)?);
     let (copies, _) = erasure::copies_in(view, &scope);
     if copies > 0 {
-        let why = format!("{place} still holds {copies} copies; drain it first");
+        let remedy = match map.drives_in(&scope).all(|drive| map.is_leaving(drive)) {
+            true => "wait until `holdfast status` says that nothing is left on it",
+            false => "drain it first",
+        };
+        let why = format!("{place} still holds {copies} copies; {remedy}");
         return Err(ErrorKind::Conflict.because(why));
     }
     let is_news = map.drives_in(&scope).any(|drive| map.duty(drive) != Duty::Removed);

@@ -1,0 +1,57 @@
+# Checks that failed by chance
+
+A separate model run listed the checks that could fail by chance. We traced each on `efef992c`. Three were bugs in Holdfast:
+[a vote](bug-replaced-drive-regains-its-vote.md), [a late manager](bug-manager-is-slow-to-notice-etcd.md) and [an early SIGHUP](bug-early-sighup-ends-a-gateway.md).
+In the others that we could trace, the check asked for more than is promised.
+
+## Three seeds
+
+Any change deals the seeds anew, so each is now a directed test in `testing/sim/src/story`. Without its fix, each test fails with the same words as its seed.
+
+| Seed | What happened | What the simulator does now |
+|---|---|---|
+| 404309531568 | The operator asked to finish an upgrade, expecting a refusal. A power cut during that call brought the last old machine back with the new build, so the call rightly succeeded. The simulator still forbade the new release. | It allows that release once the operator is asking and no old build is left. |
+| 404309541994 | `status` called a drained drive empty. The power then failed, and racks returned seconds apart. That drive was the last resort for three groups' third copies, so `remove` was rightly refused. | If the map was lost since the place was found empty, the operator waits and asks again. That counts as `advice-overtaken`. |
+| 52000005522 | A survivor's drive failed between two `trust-survivor`s. The operator noticed, replaced it with a blank one, and then went on down the old `status` to trust it for the next group. | Once a `status` is known to be out of date, the operator takes no more advice from it. |
+
+The refusal of `remove` said "drain it first" of a place that was being drained. It now says to wait.
+
+## The first flush after two copies freeze
+
+The test forbids any such flush to succeed. But word of the copies counts for 2 ms, [even if it came just before they froze](bug-repeated-flush-reuses-word.md).
+We played the case 2,245 times. The flush followed the last commit within 2 ms in 1,170 of them, and none succeeded. So it is rare, but allowed.
+
+- We tried having every empty flush wait for word from after its arrival. Two of the seven fleet tests then failed, among them the budget of 3.6 messages for an empty flush.
+- Waiting 2 ms before the flush would no longer try that moment at all.
+- Letting one flush in three rounds succeed, but never a second, would also be less strict.
+
+So neither the test nor the gateway has changed, and that small chance of a failure remains.
+
+## `space_comes_back`
+
+It wanted four snapshots' size on top of what the new cluster used. A new cluster has written its catalogs several times, and overwritten blocks count until a checkpoint notices them.
+Each drive of a new cluster with three groups reported 9 blocks, and 3 within two seconds. With the snapshots it settled at 16,387, which is those 3 and exactly 64 MiB.
+So nothing was under-reported. The test now waits for a settled figure, and has its lower bound back.
+
+## `drives-change-racks`
+
+It once found a write in only two racks. We did not have that run's logs, and plain runs did not repeat it. But we could provoke the same finding in two ways, with 48 writes.
+
+| | Writes in under three racks |
+|---|--:|
+| A drive is drained while the drives are searched one by one, so copies move to one that has been searched | 4 |
+| Straight after that, with all servers frozen during the search | 0 |
+| One server is paused during the writes, after the story has seen the cluster healthy | 21 |
+| Once that cluster is healthy again | 0 |
+
+Neither breaks a promise: a move keeps three copies, and a degraded group needs only two racks. The story searched once for each write, which took over half a minute on a busy machine.
+It now asks about health after the writes, and searches for them all at once, with the servers frozen.
+
+## Ports
+
+Tests asked the kernel for a free port, released it, and handed it to a process that started later. They now claim one as local clusters do, outside the range from which the kernel picks.
+The runtime's tests of etcd use a loopback address of their own. No such failure had been seen.
+
+## `two-releases`
+
+It failed once with a next release that had been built without optimisation. `scripts/check-upgrade --build-only`, which the story names, has always built with `--release`, so nothing was changed.

@@ -52,6 +52,9 @@ It now asks about health after the writes, and searches for them all at once, wi
 Tests asked the kernel for a free port, released it, and handed it to a process that started later. They now claim one as local clusters do, outside the range from which the kernel picks.
 The runtime's tests of etcd use a loopback address of their own. No such failure had been seen.
 
-## `two-releases`
+## Left as they were
 
-It failed once with a next release that had been built without optimisation. `scripts/check-upgrade --build-only`, which the story names, has always built with `--release`, so nothing was changed.
+- `owners::clones_that_start_before…` needs its three originals to start within about 3 s of each other. They are launched together. It passed 16 runs of 16, two at a time,
+  on four cores that the simulator kept full.
+- A real guest's console and QEMU's own messages are among a cluster's logs, whose ends a failed test prints. We did not try to repeat QEMU's assertion or the one hang.
+- `two-releases` failed once with a next release that had been built without optimisation. `scripts/check-upgrade --build-only`, which the story names, has always built with `--release`.

@@ -3,7 +3,6 @@
 mod mishaps;
 
 use std::fs;
-use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
@@ -11,6 +10,7 @@ use anyhow::Result;
 use holdfast_campaign::guests::{Frontend, Image, Machine};
 use holdfast_campaign::shell::{self, Running};
 use holdfast_campaign::{Cluster, Spec, eventually};
+use holdfast_local::claim_address;
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
@@ -38,7 +38,7 @@ impl Place {
     }
 
     fn encrypted_s3() -> Result<Self> {
-        let (folder, address) = (tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
+        let (folder, address) = (tempdir()?, claim_address()?);
         let key = folder.path().join("key").display().to_string();
         shell::run(Command::new(env!("CARGO_BIN_EXE_holdfast")).args(["backup", "keygen", &key]))?;
         fs::create_dir_all(folder.path().join("s3/bucket"))?;
@@ -184,7 +184,7 @@ fn postgresql_recovers_in_another_cluster_from_increments_in_s3_that_were_made_u
 #[test]
 fn increments_follow_trims_growth_rollbacks_and_flattening_from_another_machine() -> Result<()> {
     let (mut cluster, place) = (Cluster::up(one_drive_each())?, Place::folder()?);
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
     let run = |arguments: &str| {
         place.run(&cluster, &format!("{arguments} --gateway gateway1 --via {address}"))
@@ -344,7 +344,7 @@ fn a_restore_that_is_cut_off_resumes() -> Result<()> {
 #[test]
 fn backups_and_images_pass_through_pipes_and_from_another_machine() -> Result<()> {
     let mut cluster = Cluster::up(one_drive_each())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let address = claim_address()?.to_string();
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
     let (mut disk, mut model) = (connect(&cluster.volume("db", "--size 12M")?)?, vec![0; 12 * MIB]);
     change(&mut disk, &mut model, MIB + BLOCK, 6 * MIB, Some(1))?;

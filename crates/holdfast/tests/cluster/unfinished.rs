@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::{Cluster, Spec, eventually, shell};
+use holdfast_local::claim_address;
 use serde_json::{Value, json};
 
 use crate::api::{ask, refuses};
@@ -226,7 +227,7 @@ fn a_restore_waits_for_the_last_try_and_resumes_on_another_host() -> Result<()> 
 #[test]
 fn an_import_from_another_machine_that_is_killed_can_be_repeated() -> Result<()> {
     let mut cluster = Cluster::up(one_drive_each())?;
-    let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
     cluster.volume("shows-that-it-listens", "--size 1M")?;
     let import = format!("volume import - db --size 1M --gateway gateway1 --via {address}");

@@ -1,12 +1,12 @@
 //! NBD over TCP, with stock QEMU and libnbd.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
 use holdfast_campaign::{Cluster, eventually, shell};
+use holdfast_local::claim_address;
 
 use super::{await_audit, soon};
 use crate::gateway::replace_gateway;
@@ -16,7 +16,7 @@ use crate::support::{MIB, connect, expect_at, json, noise, refused, spec};
 #[test]
 fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--lanes 2 --nbd-listen {address}"))?;
     let mine = cluster.volume("mine", "--size 32M")?;
     cluster.volume("theirs", "--size 32M")?;
@@ -72,7 +72,7 @@ fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
 #[test]
 fn a_backup_reads_its_volumes_snapshots_and_nothing_else() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--lanes 2 --nbd-listen {address}"))?;
     let (db, data) = (cluster.volume("db1", "--size 4M")?, noise(1, 4 * MIB));
     let folder = cluster.run("credential issue backup nightly --volume db1")?.trim().to_owned();
@@ -126,7 +126,7 @@ fn a_backup_reads_its_volumes_snapshots_and_nothing_else() -> Result<()> {
 #[test]
 fn a_rotation_spares_the_certificate_that_a_running_guest_has_loaded() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
     cluster.volume("db", "--size 4M")?;
     cluster.volume("unused", "--size 4M")?;
@@ -164,7 +164,7 @@ fn a_rotation_spares_the_certificate_that_a_running_guest_has_loaded() -> Result
 #[test]
 fn a_rotation_sees_a_snapshots_client_over_tcp() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
     cluster.volume("db", "--size 4M")?;
     cluster.run("snapshot create db@s")?;

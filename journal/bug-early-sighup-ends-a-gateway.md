@@ -12,3 +12,6 @@ That leaves the time before `main`, which only the parent can cover. So `holdfas
 **What is left.** Under another parent, a SIGHUP that comes before `main` still ends the process, which has done nothing by then.
 
 **The cost.** None known.
+
+**Our mistake.** The first fix also kept the signal blocked in `gateway evacuate` and the other subcommands, so a hang-up did not end them. A separate model run showed that.
+The test is `sighup_ends_a_gateways_subcommand`.

@@ -67,8 +67,10 @@ fn run() -> anyhow::Result<()> {
     let held = ManuallyDrop::new(HeldReloads::new()?);
     holdfast_runtime::declare_commit(env!("HOLDFAST_COMMIT_NUMBER").parse()?);
     let cli = Cli::read(std::env::args_os().collect())?;
-    if !matches!(cli.command, commands::Command::Server(_) | commands::Command::Gateway(_)) {
-        drop(ManuallyDrop::into_inner(held));
+    match &cli.command {
+        commands::Command::Server(_) => {}
+        commands::Command::Gateway(args) if args.action.is_none() => {}
+        _ => drop(ManuallyDrop::into_inner(held)),
     }
     start_logging(cli.log_format);
     cli.command.run(cli.cluster.as_deref())

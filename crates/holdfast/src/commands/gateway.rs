@@ -17,7 +17,7 @@ pub const SOCKET_DIR: &str = "/run/holdfast";
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    action: Option<super::gateways::Action>,
+    pub action: Option<super::gateways::Action>,
 
     /// The name that volumes are attached to. [default: the cluster file's `gateway`]
     #[arg(long)]

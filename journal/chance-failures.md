@@ -1,7 +1,7 @@
 # Checks that failed by chance
 
 A separate model run listed the checks that could fail by chance. We traced each on `efef992c`. Three were bugs in Holdfast:
-[a vote](bug-replaced-drive-regains-its-vote.md), [a late manager](bug-manager-is-slow-to-notice-etcd.md) and [an early SIGHUP](bug-early-sighup-ends-a-gateway.md).
+a replaced drive that regains its vote (seed 404309550796, still open), [a late manager](bug-manager-is-slow-to-notice-etcd.md) and [an early SIGHUP](bug-early-sighup-ends-a-gateway.md).
 In the others that we could trace, the check asked for more than is promised.
 
 ## Three seeds
@@ -21,7 +21,7 @@ The refusal of `remove` said "drain it first" of a place that was being drained.
 The test forbids any such flush to succeed. But word of the copies counts for 2 ms, [even if it came just before they froze](bug-repeated-flush-reuses-word.md).
 We played the case 2,245 times. The flush followed the last commit within 2 ms in 1,170 of them, and none succeeded. So it is rare, but allowed.
 
-- We tried having every empty flush wait for word from after its arrival. Two of the seven fleet tests then failed, among them the budget of 3.6 messages for an empty flush.
+- We tried having every empty flush wait for word from after its arrival. The fleet then missed its budget of 3.6 messages for an empty flush.
 - Waiting 2 ms before the flush would no longer try that moment at all.
 - Letting one flush in three rounds succeed, but never a second, would also be less strict.
 
@@ -58,3 +58,6 @@ The runtime's tests of etcd use a loopback address of their own. No such failure
   on four cores that the simulator kept full.
 - A real guest's console and QEMU's own messages are among a cluster's logs, whose ends a failed test prints. We did not try to repeat QEMU's assertion or the one hang.
 - `two-releases` failed once with a next release that had been built without optimisation. `scripts/check-upgrade --build-only`, which the story names, has always built with `--release`.
+- Seed 404309550796: a late report makes a manager suspect a twin, and it elects a replaced drive again, with half of its server's vote. Electing only drives that run ends that, but deals the seeds anew.
+  In that deal, `lostmap` seed 353 failed with "the trash keeps what no clone needs". A volume had been purged while it had clones, and the map was then rebuilt without some drives.
+  By our reading, that puts it in doubt, and the sweeper never erases such a volume. Both are still to be fixed.

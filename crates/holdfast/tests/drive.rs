@@ -193,6 +193,7 @@ fn a_pull_test_spares_data_and_notices_a_lost_write() {
         checked(r"(head -n 1 receipts; printf '\377'; cat receipts)"),
         checked("cat receipts")
     );
+    assert_eq!(checked("(cat receipts; head -n 1 receipts)"), checked("cat receipts"));
     let first_write = BLOCK_BYTES as u64;
     fs::File::options()
         .write(true)
@@ -268,4 +269,13 @@ fn check_fails_for_damage_that_a_recovery_would_mend() {
         damaged.for_each(|n| shell.overwrite(n * BLOCK_BYTES as u64, &[1; BLOCK_BYTES]));
         shell.refuses("drive check d", "the drive has damage");
     }
+}
+
+#[test]
+fn format_takes_back_the_room_of_one_that_was_killed() {
+    let shell = Shell::new();
+    let leftover = shell.dir.path().join("d.holdfast-partial-Ab12Cd");
+    fs::write(&leftover, [0; BLOCK_BYTES]).unwrap();
+    shell.json("drive format d --size 8M");
+    assert!(!leftover.exists());
 }

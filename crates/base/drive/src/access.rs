@@ -3,6 +3,7 @@
 //! Invariant: the lock belongs to the descriptor that does the I/O. Requests in flight keep that
 //! descriptor alive after their process is killed, so whoever gets the lock knows they have ended.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
@@ -131,13 +132,26 @@ pub(crate) fn create(path: &Path, bytes: u64, sparse: bool) -> Result<(), Access
         return Err(AccessError::Exists { path: path.into() });
     }
     let directory = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(".".as_ref());
+    let prefix = beside(path.file_name().unwrap_or_default().as_ref(), ".holdfast-partial-");
     let make = || {
-        let partial = NamedTempFile::with_prefix_in("holdfast-partial-drive-", directory)?;
+        remove_leftovers(directory, prefix.as_os_str())?;
+        let partial = NamedTempFile::with_prefix_in(&prefix, directory)?;
         fill(partial.as_file(), bytes / BLOCK_BYTES as u64, sparse)?;
         partial.persist_noclobber(path)?;
         File::open(directory)?.sync_all()
     };
     make().map_err(AccessError::during("create", path))
+}
+
+/// Of earlier tries at the same path. One that still runs then fails.
+fn remove_leftovers(directory: &Path, prefix: &OsStr) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(prefix.as_encoded_bytes()) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Really writes the zeros. In space that was only reserved, the first write to each block would

@@ -45,7 +45,9 @@ impl Step {
         let mut last = None;
         for line in io::stdin().lock().split(b'\n') {
             let line = line.context("cannot read the receipts")?;
-            last = String::from_utf8_lossy(&line).trim().parse::<Receipt>().ok().or(last);
+            if let Ok(receipt) = String::from_utf8_lossy(&line).trim().parse::<Receipt>() {
+                last = Some(receipt.after(last));
+            }
         }
         let last = last.context("stdin has no receipt; give it what `pull-test write` printed")?;
         let findings @ Findings { checked, lost } = pull_test::check(&mut *drive, last)?;

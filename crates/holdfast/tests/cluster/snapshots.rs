@@ -74,20 +74,26 @@ fn snapshots_keep_their_data_through_writes_deletes_and_power_cuts() -> Result<(
 
 #[test]
 fn a_copy_that_missed_a_merge_does_not_bring_old_layers_back() -> Result<()> {
-    // With a fourth drive there would be a witness, and the merge would wait for the copy.
     let (mut cluster, mut disk, _) = filled_on(one_drive_each())?;
     for n in 1..3 {
         cluster.run(&format!("snapshot create db@s{n}"))?;
         save(&mut disk, &noise(n, SIZE))?;
     }
-    // Later work in every group, and a freeze instead of a kill, leave the copy sure that it has
+    // Later work in every group, and a stop instead of a kill, leave the copy sure that it has
     // all of this. Otherwise it would compare those objects anyway.
     cluster.run("snapshot create db@s3")?;
     cluster.wait_healthy()?;
-    cluster.freeze(&["server1"])?;
+    // Merges wait for a copy unless its drive seems to be destroyed.
+    let (drive, aside) = (cluster.drive_paths()?.remove(0), cluster.dir().join("aside"));
+    cluster.stop(&["server1"])?;
+    std::fs::rename(&drive, &aside)?;
+    std::fs::write(&drive, "destroyed")?;
+    cluster.start(&["server1"])?;
     save(&mut disk, &noise(3, SIZE))?;
     (1..4).try_for_each(|n| cluster.run(&format!("snapshot delete db@s{n}")).map(drop))?;
     await_merge(&cluster, "db")?;
+    cluster.stop(&["server1"])?;
+    std::fs::rename(&aside, &drive)?;
     for other in ["server2", "server3"] {
         cluster.start(&cluster.out_of_action())?;
         cluster.wait_healthy()?;

@@ -131,6 +131,13 @@ fn read(drive: &mut dyn Drive, now: &mut Time, block: u64) -> Result<Buffer, Dri
     blocking::execute(drive, now, Operation::Read { block, buffer: Buffer::zeroed(1) })
 }
 
+impl Receipt {
+    /// The one that counts, if this was read after `earlier`. A line that has lost a digit says too little.
+    pub fn after(self, earlier: Option<Self>) -> Self {
+        earlier.filter(|it| it.run == self.run && it.writes > self.writes).unwrap_or(self)
+    }
+}
+
 impl fmt::Display for Receipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "run {:x} has flushed {} writes", self.run, self.writes)

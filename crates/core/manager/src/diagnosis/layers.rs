@@ -70,7 +70,7 @@ pub fn examine(view: View, status: &mut Status) {
             Cause::CopyIsOut => (
                 format!("while a copy of {groups} is out"),
                 "It goes on once that copy has returned, or has been rebuilt. If its drive is gone \
-                 for good, `holdfast drain` it.",
+                 for good, replace or `holdfast drain` it.",
             ),
             Cause::DamagedBlock => (
                 format!("at a damaged block in {groups}, which a drive that is away may have"),

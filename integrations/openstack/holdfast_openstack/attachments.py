@@ -67,19 +67,25 @@ class Attachments:
             if user is None or user.gateway == attachment["gateway"]:
                 self._end(attachment["id"])
 
-    def release_leftovers(self, volume: Json) -> None:
+    def release_leftovers(self, volume: Json) -> Api:
         """For a volume that Cinder takes to be detached. A service that died may have left it attached.
 
         An instance's attachment is never a leftover, since a guest that is stopped or redialling shows no client either.
+        Returns a client whose changes are refused if the volume has been used since it was shown.
         """
         for it in volume["attachments"]:
-            if not (User.service(it["gateway"]).has(it) and it["ready"] and not it["clients"]):
+            if not (User.service(it["gateway"]).has(it) and it["use"] == "idle"):
                 raise Conflict(
                     f"{volume['name']} may be in use at gateway {it['gateway']}. "
                     f"If it is not, run `holdfast volume release {it['id']}`"
                 )
         for it in reversed(volume["attachments"]):
             self._end(it["id"], may_force=False)
+        looking = self._api.as_of_now()
+        now = looking.get(path("volumes", volume["name"]))
+        if any(now[key] != volume[key] for key in ("id", "generation", "labels")):
+            raise Conflict(f"{volume['name']} has been used meanwhile")
+        return looking
 
     @contextlib.contextmanager
     def borrowed(self, volume: str, gateway: str) -> Iterator[str]:
@@ -91,7 +97,7 @@ class Attachments:
             yield uri
         finally:
             self.release(volume, user)
-        if self._api.get(path("volumes", volume))["released"] < generation:
+        if generation not in self._api.get(path("volumes", volume))["saved_generations"]:
             raise Conflict(f"gateway {gateway} lost {volume} before it had saved every write; try again")
 
     def _end(self, attachment: str, may_force: bool = True) -> None:

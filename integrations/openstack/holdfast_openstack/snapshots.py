@@ -45,8 +45,9 @@ class Snapshots:
 
     def delete(self, volume: str, name: str) -> None:
         with contextlib.suppress(NotFound):
-            shown = self._api.get(path("volumes", volume, "snapshots", name))
-            self._api.delete(path("volumes", volume, "snapshots", name, id=shown["id"]))
+            looking = self._api.as_of_now()
+            shown = looking.get(path("volumes", volume, "snapshots", name))
+            looking.delete(path("volumes", volume, "snapshots", name, id=shown["id"]))
 
     @contextlib.contextmanager
     def temporary(self, volume: str, name: str) -> Iterator[None]:

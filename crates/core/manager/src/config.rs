@@ -35,6 +35,8 @@ pub struct Config {
     pub swaps_per_transaction: usize,
     /// etcd's `--quota-backend-bytes`, which it cannot be asked for. The map may fill three quarters.
     pub etcd_quota_bytes: u64,
+    /// Whether a bad edit is a panic, so that no test overlooks one. The daemon only refuses it.
+    pub is_strict: bool,
 }
 
 impl Default for Config {
@@ -54,6 +56,7 @@ impl Default for Config {
             probe_period: Duration::from_millis(200),
             swaps_per_transaction: 120,
             etcd_quota_bytes: 8 << 30,
+            is_strict: true,
         }
     }
 }

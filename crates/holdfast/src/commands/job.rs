@@ -54,7 +54,10 @@ pub fn run(Args { json, action }: Args, cluster: Option<&Path>) -> Result<()> {
         Action::Cancel { id } => {
             let job = client.cancel_job(&id)?;
             ensure!(job.state != JobState::Done, "it is too late to cancel {id}, which is done");
-            eprintln!("Cancelled {id}");
+            match job.state {
+                JobState::Cancelled => eprintln!("Cancelled {id}"),
+                _ => eprintln!("{}. No earlier request can begin it now.", not_running(&id)),
+            }
             job
         }
     };
@@ -73,9 +76,16 @@ fn watch(client: &Client, id: &str, timeout: Duration) -> Result<JobInfo> {
         JobState::Cancelled => {
             bail!("{id} has been cancelled; repeat its command if it is still wanted")
         }
+        JobState::Unknown => bail!(not_running(id)),
         JobState::Running => bail!("{id} has not finished, and goes on; see `holdfast status`"),
     }
     Ok(job)
+}
+
+fn not_running(id: &str) -> String {
+    format!(
+        "{id} is not running, and the managers cannot say whether it was ever done; see `holdfast audit --changes`"
+    )
 }
 
 fn list(jobs: Vec<JobInfo>) -> Result<()> {

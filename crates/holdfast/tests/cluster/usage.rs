@@ -72,3 +72,28 @@ fn status_warns_before_the_drives_are_full_and_names_who_fills_them() -> Result<
     })?;
     cluster.finish()
 }
+
+#[test]
+fn figures_go_on_after_a_drive_has_been_closed() -> Result<()> {
+    let cluster = Cluster::up(Spec {
+        drives_per_server: 2,
+        ..crate::support::spec_with("--shards-per-server 1")
+    })?;
+    let first = cluster.drive_paths()?.remove(0);
+    cluster.run(&format!("remove --drive server1:{}", first.display()))?;
+    let path = cluster.dir().join("config/server1.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
+    config["drive"].as_array_mut().unwrap().remove(0);
+    std::fs::write(&path, config.to_string())?;
+    let pid = cluster.process("server1")?.pid.unwrap();
+    holdfast_campaign::shell::run(
+        std::process::Command::new("kill").args(["-HUP", &pid.to_string()]),
+    )?;
+    eventually("the drive to be closed", || {
+        let log = std::fs::read_to_string(cluster.dir().join("logs/server1.log"))?;
+        Ok(log.contains("drive closed").then_some(()))
+    })?;
+    save(&mut connect(&cluster.volume("db", "--size 16M")?)?, &noise(1, 16 * MIB))?;
+    await_figures(&cluster, "volume list", &[[16, 16]])?;
+    cluster.finish()
+}

@@ -141,6 +141,9 @@ class Driver(driver.VolumeDriver):
                 luks.format(uri)
 
     def delete_volume(self, volume: objects.Volume) -> None:
+        self._delete(volume, self.configuration.holdfast_purge)
+
+    def _delete(self, volume: objects.Volume, purge: bool) -> None:
         if ownership.is_half_adopted(volume):
             return ownership.give_back(self._api, volume)
         self._drop_source_snapshots(volume)
@@ -148,12 +151,11 @@ class Driver(driver.VolumeDriver):
             shown = self._api.get(path("volumes", volume.name))
             if LABEL not in shown["labels"]:
                 raise api.Conflict(f"it lacks the label {LABEL}, so it may not be Cinder's; use `cinder unmanage`")
-            self._attachments.release_leftovers(shown)
-            purge = self.configuration.holdfast_purge
-            self._api.delete(path("volumes", volume.name, id=shown["id"], with_snapshots=True, purge=purge))
+            looking = self._attachments.release_leftovers(shown)
+            looking.delete(path("volumes", volume.name, id=shown["id"], with_snapshots=True, purge=purge))
         except api.NotFound:
             LOG.info("%s has been deleted already", volume.name)
-        except api.Conflict as error:
+        except (api.Conflict, api.Outdated) as error:
             LOG.error("Holdfast keeps %s: %s", volume.name, error)
             raise exception.VolumeIsBusy(volume_name=volume.name) from error
 
@@ -181,7 +183,6 @@ class Driver(driver.VolumeDriver):
         self, ctxt: Any, volume: objects.Volume, new_volume: objects.Volume, original_volume_status: str
     ) -> Json:
         """It keeps the name that it was made with. The record that is deleted next gets only the keys given here."""
-        self._api.post(path("volumes", new_volume.name, "settings"), labels=identity(volume)["labels"])
         return {"_name_id": new_volume.name_id, "provider_location": new_volume.provider_location}
 
     def _limits(self, type_id: str | None, gib: int) -> Json:
@@ -209,9 +210,9 @@ class Driver(driver.VolumeDriver):
         return False
 
     def revert_to_snapshot(self, context: Any, volume: objects.Volume, snapshot: objects.Snapshot) -> None:
-        self._attachments.release_leftovers(self._api.get(path("volumes", volume.name)))
+        looking = self._attachments.release_leftovers(self._api.get(path("volumes", volume.name)))
         rollback = path("volumes", volume.name, "snapshots", snapshot_name(snapshot), "rollback")
-        self._api.post(rollback, purge=self.configuration.holdfast_purge, token=secrets.randbits(64))
+        looking.post(rollback, purge=self.configuration.holdfast_purge, token=secrets.randbits(64))
 
     def create_volume_from_snapshot(self, volume: objects.Volume, snapshot: objects.Snapshot) -> None:
         self._clone(volume, snapshot.volume_name, snapshot_name(snapshot))
@@ -356,9 +357,9 @@ class Driver(driver.VolumeDriver):
         if not source_vols or not volume_utils.is_group_a_cg_snapshot_type(group):
             raise NotImplementedError
         name, sources = f"group-{group.id}", {it.id: it.name for it in source_vols}
-        # What an earlier try made may hold another instant.
+        # What an earlier try made may hold another instant. In the trash it would keep its token.
         for volume in volumes:
-            self.delete_volume(volume)
+            self._delete(volume, purge=True)
         self._snapshots.take_together(list(sources.values()), name)
         try:
             for volume in volumes:

@@ -90,15 +90,6 @@ def transfer(s):
     return Case(to("other"), lambda: s.show(s.volume)["labels"]["openstack/project"] == "other", to("tenant"))
 
 
-def finish_migration(s):
-    new = s.cinder.volume()
-    return Case(
-        lambda: s.driver.update_migrated_volume(s.context, s.volume, new, "available"),
-        lambda: s.show(new)["labels"]["openstack/volume"] == s.volume.id,
-        lambda: s.driver.delete_volume(new),
-    )
-
-
 def snapshot(s):
     new = s.cinder.snapshot_record(s.volume)
     return Case(
@@ -280,7 +271,7 @@ def outage(monkeypatch, first, takes_effect):
         yield calls
 
 
-OPERATIONS = [create, delete, extend, retype, transfer, finish_migration, snapshot, delete_snapshot, revert]
+OPERATIONS = [create, delete, extend, retype, transfer, snapshot, delete_snapshot, revert]
 OPERATIONS += [clone_snapshot, clone, attach, detach, download, upload, group_snapshot, delete_group, clone_group]
 OPERATIONS += [manage, give_back, unmanage]
 

@@ -232,6 +232,7 @@ def test_a_migration_keeps_the_serial_and_has_cinder_swap_the_names(cinder, clus
     assert cluster.show(target)["serial"] == original.id[:20]
     swapped = cinder.driver.update_migrated_volume(cinder.context, original, target, "in-use")
     assert swapped == {"_name_id": target.id, "provider_location": None}
+    assert cluster.show(target)["labels"]["openstack/volume"] == original.id
 
 
 def test_an_image_replaces_old_data_with_its_zeros_too_and_is_uploaded_while_attached(cinder, cluster, glance):

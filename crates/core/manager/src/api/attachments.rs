@@ -43,6 +43,11 @@ pub struct AttachmentInfo {
     pub ready: bool,
     /// Its gateway has reported the volume's attachments as they are now.
     pub current: bool,
+    /// The volume's, if this attachment has it.
+    pub generation: Option<u64>,
+    #[serde(rename = "use", default)]
+    pub usage: Use,
+    /// 0 also while its gateway is silent.
     pub clients: u32,
     /// It has a client over TCP, or one has left without a goodbye.
     pub has_remote_clients: bool,
@@ -64,6 +69,32 @@ pub enum AttachmentState {
     Releasing,
     /// It has ended, but its gateway has yet to say that no guest of it is running.
     Deposed,
+}
+
+/// Whether a client has it open.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum Use {
+    Idle,
+    /// A gateway that may have one has not reported.
+    #[default]
+    Unknown,
+    InUse,
+}
+
+impl Use {
+    /// It reads only what every release's managers say.
+    pub fn of(attachments: &[AttachmentInfo]) -> Self {
+        let of_one = |it: &AttachmentInfo| match it.clients {
+            1.. => Self::InUse,
+            // An offer serves no request until the managers have made it the successor.
+            0 if it.ready || it.state == AttachmentState::Offered => Self::Idle,
+            0 => Self::Unknown,
+        };
+        attachments.iter().map(of_one).max().unwrap_or(Self::Idle)
+    }
 }
 
 /// As in [`AttachmentInfo`], for each gateway but the volume's own.
@@ -93,4 +124,7 @@ pub struct GatewayInfo {
     pub incoming: usize,
     pub exports: usize,
     pub deposed: usize,
+    /// How many of those are of a volume that is `fencing`.
+    #[serde(default)]
+    pub fencing: usize,
 }

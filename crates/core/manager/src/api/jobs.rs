@@ -123,8 +123,10 @@ pub struct JobInfo {
 #[serde(rename_all = "kebab-case")]
 pub enum JobState {
     Running,
-    /// What it was to bring about is so.
+    /// What it was to bring about is so, or has been.
     Done,
-    /// That is not so, and nothing more will be done about it.
+    /// It ended without that.
     Cancelled,
+    /// It is not running. It may never have begun, or the managers no longer know how it ended.
+    Unknown,
 }

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::decide::names::{import_name, is_of_an_import};
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
-pub use attachments::{Attach, AttachmentInfo, AttachmentState, GatewayInfo, VisitorInfo};
+pub use attachments::{Attach, AttachmentInfo, AttachmentState, GatewayInfo, Use, VisitorInfo};
 pub use jobs::{JobInfo, JobListing, JobRequest, JobState, NewJob};
 pub use limits::NewLimits;
 pub use limps::{LimpAction, LimpKind, LimpStatus};
@@ -66,8 +66,8 @@ pub type CallId = u64;
 /// What a call's credential says.
 #[derive(Clone, Debug)]
 pub struct Caller {
-    /// Its own and its authority's. The call is refused if the map has revoked either.
-    pub serials: [Serial; 2],
+    /// Its own and its authorities'. The call is refused if the map has revoked any.
+    pub serials: Vec<Serial>,
     /// The [`ProjectInfo::id`] that it is confined to.
     pub project: Option<String>,
 }
@@ -433,12 +433,17 @@ pub struct VolumeInfo {
     pub groups: Vec<GroupId>,
     /// Rises with every attach and every handover.
     pub generation: u64,
-    /// The latest generation that ended with its gateway's word that every write was durable, or 0. A detach has
-    /// succeeded only if this reaches the generation in which it was asked for.
+    /// The latest generation that ended with its gateway's word that every write was durable, or 0.
     pub released: u64,
+    /// That, and those of the 64 before it which are known to have ended likewise. A detach or a release has
+    /// saved its holder's writes only if the generation in which it was asked for is here.
+    #[serde(default)]
+    pub saved_generations: Vec<u64>,
     pub gateway: Option<String>,
     pub uri: Option<String>,
     pub state: VolumeState,
+    #[serde(rename = "use", default)]
+    pub usage: Use,
     /// Connections, and idle guests that have not reconnected since their gateway restarted, of all
     /// its attachments.
     pub clients: u32,
@@ -448,6 +453,9 @@ pub struct VolumeInfo {
     pub attachments: Vec<AttachmentInfo>,
     /// While there is one, a migration must say where its guest is. They outlast a delete, under the name.
     pub deposed: Vec<AttachmentInfo>,
+    /// Some group has yet to confirm whom it must refuse, so a deposed guest's writes may still reach the volume.
+    #[serde(default)]
+    pub fencing: bool,
     pub visitors: Vec<VisitorInfo>,
     /// Why the state is [`VolumeState::Failed`].
     pub failure: Option<String>,
@@ -458,6 +466,13 @@ pub struct VolumeInfo {
     pub flattening: bool,
     /// Space is still to come back from a deleted snapshot or a rollback.
     pub merging: bool,
+}
+
+impl VolumeInfo {
+    /// Whether that generation's holder is known to have saved every write. Release 2 tells only of the latest.
+    pub fn was_saved(&self, generation: u64) -> bool {
+        self.released == generation || self.saved_generations.contains(&generation)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

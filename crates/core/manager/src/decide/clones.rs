@@ -72,7 +72,7 @@ pub fn create<'a>(
         clone.history.parents.iter().filter_map(|it| lookup::snapshot_at(map, it))
     {
         let volume = snapshots::with(volume, snapshot, |it| it.was_cloned = true);
-        edit = edit.and(map.put(Record::Volume(Box::new(volume))));
+        edit = edit.and(layers::save_without_tasks(map, volume));
     }
     Ok(Step::Edit(edit.and(projects::save_within_quota(map, clone)?)))
 }
@@ -105,9 +105,11 @@ pub fn flattening(
 }
 
 /// What has been copied shows just what the parents do, so it is dropped once they have proved sound.
-pub fn cancel_flattening<'a>(view: View<'a>, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
-    let map = view.map;
-    let volume = lookup::volume(map, name)?;
+pub fn cancel_flattening<'a>(
+    view: View<'a>,
+    volume: &'a VolumeRecord,
+) -> Result<Step<&'a VolumeRecord>, Error> {
+    let (map, name) = (view.map, volume.own_name());
     if volume.history.copied {
         return Err(ErrorKind::Conflict.because(format!(
             "{name} has copied all of its parents already. Its flattening takes no more room, and \

@@ -3,13 +3,14 @@
 //! Invariant: all are made in one swap. Each becomes ready only on the word of the gateway that held its
 //! volume then, that it met the others. So any two that are ready hold the same instant, whatever befalls the rest.
 
+use holdfast_format::Release;
 use holdfast_map::Joint;
 
 use super::lookup::Found;
-use super::tokens::Token;
+use super::tokens::{self, Token};
 use super::{Step, checks, layers, lookup, projects, snapshots};
 use crate::api::{Charge, Error, ErrorKind, SnapshotName};
-use crate::mirror::{Edit, Mirror, Record, SnapshotKind, VolumeRecord};
+use crate::mirror::{Edit, Mirror, SnapshotKind, VolumeRecord};
 
 /// One transaction has room for only so many.
 const MOST_VOLUMES: usize = 16;
@@ -22,22 +23,28 @@ pub fn create<'a>(
     unix_time: u64,
 ) -> Result<Step<Found<'a>>, Error> {
     checks::check_name(&new.name, "snapshot")?;
-    let token = Token::new(token, &with);
+    let (given, token) = (token, Token::new(token, &with));
     if let Ok(found) = lookup::snapshot(map, new)
         && token.is_repeat_of(&[found.1.token])?
     {
-        return Ok(Step::Done(found));
+        // A plain snapshot keeps its bare token.
+        if found.1.token != token.stamp {
+            return Err(tokens::reused(given));
+        }
+        return check_whole(map, found, with).map(|()| Step::Done(found));
     }
     let volumes = members(map, new, with)?;
     let (first, count) = (volumes[0], volumes.len() as u8);
     let project = map.project_of(first);
-    projects::check_quota(map, &project, Charge { snapshots: count.into(), ..Charge::default() })?;
-    let tally = projects::tally(&project).map(|slot| map.put(Record::Tally(slot)));
+    let tally =
+        projects::admit(map, &project, Charge { snapshots: count.into(), ..Charge::default() })?;
+    let all = volumes.iter().map(|it| (it.spec.id, it.spec.layer));
+    let all = Vec::from_iter(all.filter(|_| map.active_release() >= Release::THREE));
     let mut id = None;
     volumes
         .into_iter()
         .cloned()
-        .try_fold(tally.unwrap_or_default(), |edit: Edit, mut volume| {
+        .try_fold(tally, |edit: Edit, mut volume| {
             snapshots::take(map, &mut volume, &new.name, token.stamp, unix_time)?;
             let last = volume.history.snapshots.len() - 1;
             let id = *id.get_or_insert(volume.snapshot_number(&volume.history.snapshots[last]));
@@ -46,9 +53,23 @@ pub fn create<'a>(
                 false => SnapshotKind::Joint(id),
             }
             .into();
+            volume.history.last_joint = all.clone().into();
             Ok(edit.and(layers::save(map, volume)))
         })
         .map(Step::Edit)
+}
+
+fn check_whole(map: &Mirror, (first, snapshot): Found, with: &[String]) -> Result<(), Error> {
+    let mut names =
+        with.iter().map(|it| SnapshotName { volume: it.clone(), name: snapshot.name.clone() });
+    let is_kin = |(volume, it): Found| {
+        it.token == snapshot.token && volume.tenancy.project == first.tenancy.project
+    };
+    names.find(|name| !lookup::snapshot(map, name).is_ok_and(is_kin)).map_or(Ok(()), |name| {
+        Err(ErrorKind::Conflict.because(format!(
+            "this snapshot has been taken, but is no longer whole: it lacks {name}. Delete the rest, and take another"
+        )))
+    })
 }
 
 fn members<'a>(

@@ -64,6 +64,10 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Invite { name, .. } => of_volume(map, name, &[Attachment, OtherEnded]),
         Request::Detach { name, force: true } => of_volume(map, name, &[Attachment]),
         Request::Detach { name, force: false } => of_volume(map, name, &[Attachment, Release]),
+        // It is taking its removal back, because the gateway has been given something.
+        Request::RemoveGateway { gateway } if lookup::gateway(map, Some(gateway)).is_err() => {
+            Vec::new()
+        }
         // It spares what has been given to the gateway since.
         Request::Evacuate { gateway, .. } | Request::RemoveGateway { gateway } => {
             vec![Topic::Gateway(GatewayId::named(gateway))]

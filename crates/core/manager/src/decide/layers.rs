@@ -18,10 +18,16 @@ use crate::mirror::{
 /// this many runs, the gaps whose layers have been dropped are closed.
 const MANY_RUNS: usize = 16;
 
-/// The only way in which a volume's record is written.
+/// With [`save_without_tasks`], the only way in which a volume's record is written.
 pub fn save(map: &Mirror, volume: VolumeRecord) -> Edit {
     let old = map.volumes.get(&volume.spec.id);
-    map.put(Record::Volume(Box::new(with_tasks(old, volume))))
+    save_without_tasks(map, with_tasks(old, volume))
+}
+
+/// For a change that must give no group a task.
+pub fn save_without_tasks(map: &Mirror, mut volume: VolumeRecord) -> Edit {
+    super::jobs::note_endings(map, &mut volume);
+    map.put(Record::Volume(Box::new(volume)))
 }
 
 /// Adds the layer tasks that the change from `old` calls for.

@@ -1,6 +1,6 @@
 //! The life of a project, and its quota.
 //!
-//! Invariant: every edit that adds to a project with a quota swaps its tally, so of two that race, one is
+//! Invariant: every edit that adds to what a project's quota limits swaps its tally, so of two that race, one is
 //! judged again with the other counted. A change of the project swaps the counter of ids, as each creation does.
 
 use std::collections::BTreeSet;
@@ -136,13 +136,21 @@ fn delete(map: &Mirror, name: &str, first_id: &mut Option<u64>) -> Result<Step<(
 /// Saves a volume that may count for more than it did.
 pub fn save_within_quota(map: &Mirror, volume: VolumeRecord) -> Result<Edit, Error> {
     let project = map.project_of(&volume);
-    check_quota(
-        map,
-        &project,
-        volume.charge().beyond(map.charge_for(volume.spec.id, &project.name)),
-    )?;
-    let swaps = tally(&project).map(|slot| map.put(Record::Tally(slot)));
-    Ok(layers::save(map, volume).and(swaps.unwrap_or_default()))
+    let added = volume.charge().beyond(map.charge_for(volume.spec.id, &project.name));
+    Ok(admit(map, &project, added)?.and(layers::save(map, volume)))
+}
+
+/// What must go with an edit that adds so much to the project. The tally is swapped only if the quota limits that.
+pub fn admit(map: &Mirror, project: &ProjectRecord, added: Charge) -> Result<Edit, Error> {
+    check_quota(map, project, added)?;
+    let Quota { size_bytes, volumes, snapshots } = project.quota;
+    let is_limited = (size_bytes.is_some() && added.size_bytes > 0)
+        || (volumes.is_some() && added.volumes > 0)
+        || (snapshots.is_some() && added.snapshots > 0);
+    Ok(tally(project)
+        .filter(|_| is_limited)
+        .map(|it| map.put(Record::Tally(it)))
+        .unwrap_or_default())
 }
 
 /// The one that an edit must swap if it adds to the project.

@@ -13,9 +13,9 @@ use crate::mirror::{Mirror, Record};
 const MOST_REVOKED: usize = 50_000;
 
 /// `own` are the serials of the caller's credential and of its authority.
-pub fn check_spares_caller(request: &Request, own: Option<[Serial; 2]>) -> Result<(), Error> {
+pub fn check_spares_caller(request: &Request, own: Option<&[Serial]>) -> Result<(), Error> {
     let Request::Revoke { serials } = request else { return Ok(()) };
-    if own.iter().flatten().any(|it| serials.contains(it)) {
+    if own.into_iter().flatten().any(|it| serials.contains(it)) {
         let why = "that would lock you out; use another administrator's credential";
         return Err(ErrorKind::Conflict.because(why));
     }

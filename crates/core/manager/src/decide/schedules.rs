@@ -5,10 +5,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use super::{Step, projects, snapshots};
-use crate::api::{Schedule, Schedules, SnapshotName};
+use super::{Step, layers, projects, snapshots};
+use crate::api::{Charge, Schedule, Schedules, SnapshotName};
 use crate::fleet::View;
-use crate::mirror::{Edit, Snapshot, SnapshotKind, VolumeRecord};
+use crate::mirror::{Edit, Mirror, Snapshot, SnapshotKind, VolumeRecord};
 
 /// Newest first.
 pub fn taken(volume: &VolumeRecord) -> impl Iterator<Item = &Snapshot> {
@@ -28,8 +28,8 @@ pub fn expire(view: View, volume: &VolumeRecord, schedule: Schedule) -> Option<E
     }
 }
 
-/// Nothing, if a quota or a limit forbids it. `status` then comes to say that it is overdue.
-pub fn take_if_due(view: View, volume: &VolumeRecord, schedule: Schedule) -> Option<Edit> {
+/// The volume with its next snapshot, for [`save_together`].
+pub fn take_if_due(view: View, volume: &VolumeRecord, schedule: Schedule) -> Option<VolumeRecord> {
     let (last, now) = (taken(volume).next(), view.fleet.unix_time.min(Schedules::END_OF_9999));
     let is_due = last.is_none_or(|it| volume.history.is_ready(it))
         && schedule.is_due(volume.spec.id, last.map(|it| it.unix_time), now);
@@ -40,5 +40,22 @@ pub fn take_if_due(view: View, volume: &VolumeRecord, schedule: Schedule) -> Opt
     let mut volume = is_free.then(|| volume.clone())?;
     snapshots::take(view.map, &mut volume, &name, now, now).ok()?.kind =
         SnapshotKind::Scheduled.into();
-    projects::save_within_quota(view.map, volume).ok()
+    Some(volume)
+}
+
+/// For volumes of one project that have each gained a snapshot. If each swapped the tally, only one would land.
+/// Those that the quota forbids are left out, and `status` comes to say that they are overdue.
+pub fn save_together(map: &Mirror, mut volumes: Vec<VolumeRecord>) -> Vec<Vec<Edit>> {
+    while let Some(project) = volumes.first().map(|it| map.project_of(it)) {
+        let added = Charge { snapshots: volumes.len() as u64, ..Charge::default() };
+        if let Ok(tally) = projects::admit(map, &project, added) {
+            let saves = volumes.into_iter().map(|it| layers::save(map, it));
+            return match tally.0.is_empty() {
+                true => saves.map(|it| vec![it]).collect(),
+                false => vec![saves.chain([tally]).collect()],
+            };
+        }
+        volumes.pop();
+    }
+    Vec::new()
 }

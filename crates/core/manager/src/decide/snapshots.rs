@@ -3,7 +3,7 @@
 //! Invariant: each is one swap of the volume's record, so a cut leaves it done or not done. Nobody
 //! may read a snapshot until every group has sealed it.
 
-use holdfast_block::VolumeId;
+use holdfast_block::{LayerId, VolumeId};
 
 use super::lookup::Found;
 use super::tokens::Token;
@@ -13,7 +13,7 @@ use crate::api::{
     Error, ErrorKind, ExportInfo, Listing, SnapshotInfo, SnapshotName, SnapshotState,
 };
 use crate::fleet::View;
-use crate::mirror::{Edit, MIXTURE, Mirror, Record, Snapshot, SnapshotKind, VolumeRecord};
+use crate::mirror::{Edit, MIXTURE, Mirror, Record, Snapshot, SnapshotKind, Trashed, VolumeRecord};
 
 /// A volume and all its pages are deleted in one transaction, which etcd limits to 128 keys.
 const MOST_SNAPSHOTS: usize = 1000;
@@ -95,7 +95,7 @@ pub fn delete(view: View, name: &SnapshotName, id: &mut Option<u64>) -> Result<S
     if let Some(id) = *id
         && !found.as_ref().is_ok_and(|&found| id_of(found) == id)
     {
-        return checks::deleted_already(name, was_ever_taken(map, name, id));
+        return check_gone(map, name, id);
     }
     let (volume, snapshot) = found?;
     *id = Some(id_of((volume, snapshot)));
@@ -336,11 +336,20 @@ fn describe_with(
 }
 
 /// Volumes and their layers are numbered in rising order, and a snapshot's id is made of both.
-fn was_ever_taken(map: &Mirror, name: &SnapshotName, id: u64) -> bool {
-    let (number, top) = ((id >> 32) as u32, id as u32);
-    match map.volume_named(&name.volume).filter(|volume| volume.spec.id.number() == number) {
-        Some(volume) => top < volume.spec.layer.0,
-        None => number <= map.last_volume.number(),
+fn check_gone(map: &Mirror, name: &SnapshotName, id: u64) -> Result<Step<()>, Error> {
+    let (number, top) = ((id >> 32) as u32, LayerId(id as u32));
+    let next = map.volumes.range(VolumeId::new(number, 0)..).next();
+    match next.filter(|(id, _)| id.number() == number) {
+        Some((_, volume)) if volume.history.live_snapshots().any(|it| it.top() == top)
+            && !volume.trashed.as_ref().is_some_and(Trashed::is_purged) =>
+        {
+            Err(ErrorKind::Conflict.because(format!(
+                "the snapshot with that id is not named {name} now, so it was not deleted. Its volume may \
+                 have been renamed, or be in the trash; see `holdfast snapshot list` and `holdfast trash list`"
+            )))
+        }
+        Some((_, volume)) => checks::deleted_already(name, top < volume.spec.layer),
+        None => checks::deleted_already(name, number <= map.last_volume.number()),
     }
 }
 

@@ -129,7 +129,7 @@ pub fn check_may_go(volume: &VolumeRecord, with_snapshots: bool) -> Result<(), E
 
 /// Full groups may be unable to serve until a purge has made room.
 fn at_once(map: &Mirror, volume: VolumeRecord) -> Edit {
-    map.put(Record::Volume(Box::new(volume))).saved(Saving::Afterwards)
+    layers::save_without_tasks(map, volume).saved(Saving::Afterwards)
 }
 
 pub fn erase(map: &Mirror, volume: &VolumeRecord) -> Edit {

@@ -12,7 +12,7 @@ use super::tokens::Token;
 use super::{Step, attachments, checks, layers, lookup, loss, names, projects, tenancy, usage};
 use crate::Config;
 use crate::api::{
-    Charge, DEFAULT_PROJECT, Error, ErrorKind, NewLimits, NewVolume, VolumeInfo, VolumeState,
+    Charge, DEFAULT_PROJECT, Error, ErrorKind, NewLimits, NewVolume, Use, VolumeInfo, VolumeState,
 };
 use crate::fleet::View;
 use crate::mirror::{
@@ -173,7 +173,16 @@ pub fn made_before<'a>(
         {
             Err(name_is_taken(name))
         }
-        made => Ok(made),
+        Some(made) => Ok(Some(made)),
+        // A stamp leaves the name out, so this is either a repeat after a rename or a token's second use.
+        None => map.volume_stamped(project, token.stamp).map_or(Ok(None), |made| {
+            let place = if made.trashed.is_some() { "in the trash as" } else { "named" };
+            Err(ErrorKind::Conflict.because(format!(
+                "this token has made the volume {} already, which is now {place} {:?}; draw a new token for another",
+                made.spec.id,
+                made.own_name()
+            )))
+        }),
     }
 }
 
@@ -318,6 +327,8 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         groups: spec.groups.clone(),
         generation: volume.generation,
         released: volume.released,
+        saved_generations: volume.saved_generations().collect(),
+        usage: Use::of(&live),
         gateway: gateway.map(|info| info.name.clone()),
         uri: gateway.zip(volume.attachments.holder_id()).map(|(it, id)| it.uri(&spec.name, id)),
         state,
@@ -325,6 +336,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         has_remote_clients: live.iter().any(|it| it.has_remote_clients),
         attachments: live,
         deposed: attachments::deposed(view, &spec.name),
+        fencing: !volume.attachments.deposed.is_empty() && volume.history.sealing.is_some(),
         visitors: attachments::visitors(view, volume),
         failure: match report.map(|report| &report.state) {
             Some(control::VolumeState::Failed(why)) => Some(why.clone()),

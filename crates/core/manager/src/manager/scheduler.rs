@@ -26,8 +26,14 @@ pub struct Scheduler {
     seen: BTreeMap<VolumeId, (Option<LayerId>, Option<Time>)>,
 }
 
+enum Due {
+    Expiry(Edit),
+    Snapshot(Box<VolumeRecord>),
+}
+
 impl Scheduler {
-    pub fn plan(&mut self, view: View, config: &Config) -> Vec<Edit> {
+    /// Each list is for one swap.
+    pub fn plan(&mut self, view: View, config: &Config) -> Vec<Vec<Edit>> {
         if view.now < self.look_at {
             return Vec::new();
         }
@@ -35,18 +41,27 @@ impl Scheduler {
         let may_take = diagnosis::etcd_is_crowded(view, config).is_none();
         let mut volumes = view.map.volumes.range(self.next.unwrap_or(VolumeId(0))..);
         let some = volumes.by_ref().take(LOOKED_AT_ONCE);
-        let edits = some
-            .filter_map(|(_, it)| self.plan_for(view, it, may_take))
-            .take(CHANGED_AT_ONCE)
-            .collect();
+        let (mut swaps, mut by_project) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for due in
+            some.filter_map(|(_, it)| self.plan_for(view, it, may_take)).take(CHANGED_AT_ONCE)
+        {
+            match due {
+                Due::Expiry(edit) => swaps.push(vec![edit]),
+                Due::Snapshot(it) => {
+                    by_project.entry(it.tenancy.project.clone()).or_default().push(*it)
+                }
+            }
+        }
+        swaps
+            .extend(by_project.into_values().flat_map(|it| schedules::save_together(view.map, it)));
         self.next = volumes.next().map(|(&id, _)| id);
         if self.next.is_none() {
             self.seen.retain(|id, _| view.map.volumes.contains_key(id));
         }
-        edits
+        swaps
     }
 
-    fn plan_for(&mut self, view: View, volume: &VolumeRecord, may_take: bool) -> Option<Edit> {
+    fn plan_for(&mut self, view: View, volume: &VolumeRecord, may_take: bool) -> Option<Due> {
         let schedule = volume.tenancy.schedules.snapshots?;
         let latest = schedules::taken(volume).next().map(|it| it.top());
         let (known, appeared) = self.seen.entry(volume.spec.id).or_insert((latest, None));
@@ -61,7 +76,8 @@ impl Scheduler {
         }
         let period = Duration::from_secs(schedule.every_seconds.get().into());
         let may_take = may_take && appeared.is_none_or(|at| view.now - at >= period / 2);
-        schedules::expire(view, volume, schedule)
-            .or_else(|| may_take.then(|| schedules::take_if_due(view, volume, schedule))?)
+        let take = || may_take.then(|| schedules::take_if_due(view, volume, schedule))?;
+        let expiry = schedules::expire(view, volume, schedule).map(Due::Expiry);
+        expiry.or_else(|| take().map(|it| Due::Snapshot(Box::new(it))))
     }
 }

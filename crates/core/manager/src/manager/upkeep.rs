@@ -134,12 +134,14 @@ impl Manager {
             let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
             batch.extend(self.upkeep.absorptions.plan(view));
         }
+        let mut scheduled = Vec::new();
         if !self.failovers.is_in_full_swing(now) {
             let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-            batch.extend(self.upkeep.scheduler.plan(view, &self.config));
             let (edits, to_verify) = self.upkeep.leftovers.plan(view);
             batch.extend(edits);
             to_verify.into_iter().for_each(|group| self.order_verification(group));
+            let swaps = self.upkeep.scheduler.plan(view, &self.config);
+            scheduled.extend(swaps.into_iter().map(|it| self.map.write_ahead_apart(it)));
         }
         batch.extend(self.upkeep.sweeper.plan(View {
             now,
@@ -155,7 +157,9 @@ impl Manager {
             batch.extend(elections::give_up(self.view(now), &gone));
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
+        batch.extend(scheduled);
         batch.extend(self.plan_refreshes());
+        batch.retain(|edit| self.check_edit(now, edit).is_ok());
         self.upkeep.under_way = batch.len();
         for edit in batch {
             let task = Task { job: Job::Upkeep, deadline: now, current: false, place: None };

@@ -15,6 +15,7 @@
 mod findings;
 mod groups;
 mod histories;
+mod joints;
 mod recovery;
 mod refill;
 mod returns;

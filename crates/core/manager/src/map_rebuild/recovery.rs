@@ -81,6 +81,7 @@ impl Recovered {
         it.take_posted_deletes(survey);
         it.take_volumes(survey);
         it.take_groups(view);
+        it.leave_out_partial_joints();
         it.note_doubtful_volumes();
         it.take_electorate();
         it.drop_stray_notices();

@@ -190,7 +190,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
 }
 
 /// Its live attachments and exports, each by a number of its own.
-fn given(volume: &VolumeRecord) -> BTreeSet<(GatewayId, u64)> {
+pub(super) fn given(volume: &VolumeRecord) -> BTreeSet<(GatewayId, u64)> {
     let attachments = volume.attachments.live().map(|(_, it)| (it.gateway, it.id.number));
     attachments.chain(volume.history.exports().map(|(gateway, id, _)| (gateway, id.0))).collect()
 }

@@ -201,7 +201,7 @@ impl VolumeRecord {
     }
 
     /// The gateways that serve it or its snapshots, and the id that each knows it by.
-    pub(super) fn served(&self) -> impl Iterator<Item = (GatewayId, VolumeId)> {
+    pub fn served(&self) -> impl Iterator<Item = (GatewayId, VolumeId)> {
         (self.attachments.live().map(|(_, it)| (it.gateway, self.spec.id)))
             .chain(self.history.exports().map(|(gateway, id, _)| (gateway, id)))
     }

@@ -12,6 +12,7 @@ use holdfast_wire::control::{EndedPermits, LayerTask};
 use serde::{Deserialize, Serialize};
 
 use super::Trashed;
+use super::outcomes::Outcomes;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -42,6 +43,9 @@ pub struct History {
     pub copies_since: u64,
     /// The stamps of the latest rollbacks.
     pub rollbacks: Vec<u64>,
+    pub outcomes: Since<3, Outcomes>,
+    /// Every member of its latest joint snapshot, so that a rebuild of the map can tell if it has only some.
+    pub last_joint: Since<3, Vec<SnapshotId>>,
     /// The token of the request that gave the volume its size, if that had one.
     pub grown_by: Since<2, Option<u64>>,
     /// The accepted losses that a clone had suffered when it let go of its parents. Each is a group,

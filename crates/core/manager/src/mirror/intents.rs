@@ -100,7 +100,11 @@ impl Mirror {
     /// Turns an edit into the one that etcd is given. It has the same guards, but changes that
     /// must be saved first are held back in intents.
     pub fn write_ahead(&self, edit: Edit) -> Result<Edit, Locked> {
-        let (mut direct, mut intents) = (Edit::default(), BTreeMap::<Subject, Intent>::new());
+        if edit.flaw().is_some() {
+            return Ok(edit);
+        }
+        let (mut direct, mut intents) =
+            (self.guard_premises(&edit), BTreeMap::<Subject, Intent>::new());
         let (mut afterwards, mut are_all_new) = (BTreeMap::new(), true);
         let mut cancelled = BTreeSet::new();
         let amended = BTreeSet::from_iter(edit.keys().filter(|it| matches!(it, Key::Intent(_))));
@@ -146,6 +150,13 @@ impl Mirror {
         let direct = cancelled.into_iter().map(|it| self.cancel(it)).fold(direct, Edit::and);
         let intents = intents.into_values().chain(afterwards.into_values());
         Ok(intents.fold(direct, |edit, it| edit.and(self.put(Record::Intent(Box::new(it))))))
+    }
+
+    /// Likewise, for edits of different records that land together, but are not to wait for each other's groups.
+    pub fn write_ahead_apart(&self, edits: Vec<Edit>) -> Edit {
+        let writes = edits.into_iter().flat_map(|it| self.write_ahead(it)).flat_map(|it| it.0);
+        let mut compared = BTreeSet::new();
+        Edit(writes.filter(|it| compared.insert(it.key) || !it.changes.is_empty()).collect())
     }
 
     /// The volume as its intent will leave it, unless that is part of the making of a clone.

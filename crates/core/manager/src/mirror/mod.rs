@@ -17,7 +17,9 @@ mod intents;
 mod layout;
 mod limps;
 mod notices;
+mod outcomes;
 mod permits;
+mod premises;
 mod projects;
 mod records;
 mod release_1;
@@ -146,6 +148,8 @@ pub struct Write {
     pub changes: Vec<Change>,
     /// As for the key, unless the edit says otherwise.
     pub saving: Saving,
+    /// Why it must never be made. Only a bug in a decision gives one.
+    pub flaw: Option<String>,
 }
 
 impl Edit {
@@ -158,6 +162,10 @@ impl Edit {
     pub fn saved(mut self, saving: Saving) -> Self {
         self.0.iter_mut().for_each(|write| write.saving = saving);
         self
+    }
+
+    pub fn flaw(&self) -> Option<&str> {
+        self.0.iter().find_map(|write| write.flaw.as_deref())
     }
 
     pub fn keys(&self) -> impl Iterator<Item = Key> + '_ {
@@ -186,8 +194,12 @@ impl Mirror {
     }
 
     pub fn put(&self, record: Record) -> Edit {
-        self.assert_may_write(&record);
-        self.edit(record.key(), Some(record))
+        match self.check_write(&record) {
+            Ok(()) => self.edit(record.key(), Some(record)),
+            Err(flaw) => {
+                Edit(vec![Write { flaw: Some(flaw), ..self.write(record.key(), Vec::new()) }])
+            }
+        }
     }
 
     pub fn delete(&self, key: Key) -> Edit {
@@ -204,7 +216,7 @@ impl Mirror {
     }
 
     fn write(&self, key: Key, changes: Vec<Change>) -> Write {
-        Write { key, expected: self.modified(key), changes, saving: key.saving() }
+        Write { key, expected: self.modified(key), changes, saving: key.saving(), flaw: None }
     }
 
     /// The revision of the record's last change. As in etcd, it is 0 if there is no such record.

@@ -1,6 +1,8 @@
 //! A try of a call that arrives after its repeat has succeeded undoes nothing that was done since.
 
+mod answers;
 mod destruction;
+mod operators;
 
 use std::num::NonZeroU64;
 

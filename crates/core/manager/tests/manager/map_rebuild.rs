@@ -464,7 +464,7 @@ fn a_manager_that_catches_up_refuses_the_waiting_calls_of_a_revoked_credential()
         world.call(0, Request::Revoke { serials: vec![revoked] }).unwrap();
         let (call, caller) = (
             u64::MAX,
-            holdfast_manager::api::Caller { serials: [1, 2].map(Serial), project: None },
+            holdfast_manager::api::Caller { serials: [1, 2].map(Serial).into(), project: None },
         );
         world.managers[2].core.handle_call_by(world.now, call, request, None, Some(caller));
         world.managers[2].cut_from_etcd = false;

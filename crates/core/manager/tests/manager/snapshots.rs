@@ -32,7 +32,7 @@ pub fn clone(of: &str, name: &str) -> Request {
     let clone = NewClone {
         name: name.into(),
         cache: Default::default(),
-        token: Some(2),
+        token: Some(crate::world::token_for(name, 2)),
         ..Default::default()
     };
     Request::Clone { snapshot: named(of), clone }

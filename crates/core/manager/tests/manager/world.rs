@@ -40,6 +40,8 @@ pub struct ManagerNode {
     /// While there is a list, its transactions that write wait in that.
     pub held_edits: Option<Vec<etcd::Request>>,
     released_edits: Vec<etcd::Request>,
+    /// While there is a list, its map after each revision is added to that.
+    pub commits: Option<Vec<Commit>>,
     /// The servers that it cannot hear.
     pub deaf_to: BTreeSet<usize>,
     /// Those servers do not hear it either.
@@ -49,6 +51,13 @@ pub struct ManagerNode {
     /// It is so busy that it acts only once in so many ticks.
     pub ticks_per_turn: usize,
     has_read_its_file: bool,
+}
+
+#[derive(Default)]
+pub struct Commit {
+    pub revision: Revision,
+    pub volumes: Vec<VolumeInfo>,
+    pub projects: Vec<api::ProjectInfo>,
 }
 
 pub struct World {
@@ -86,6 +95,7 @@ impl ManagerNode {
             shares_the_fork: false,
             answers_lost: 0,
             held_edits: None,
+            commits: None,
             released_edits: Vec::new(),
             deaf_to: BTreeSet::new(),
             is_walled_off: false,
@@ -137,8 +147,12 @@ impl ManagerNode {
             self.watched.as_mut().filter(|at| flowing && **at < etcd.revision())
         {
             *watched += 1;
-            let change = etcd.change(*watched);
-            self.hear_etcd(now, change);
+            let revision = *watched;
+            self.hear_etcd(now, etcd.change(revision));
+            if let Some(commits) = &mut self.commits {
+                let (volumes, projects) = (self.core.volumes(now), self.core.projects(now));
+                commits.push(Commit { revision, volumes, projects });
+            }
         }
     }
 }
@@ -323,9 +337,14 @@ impl World {
     /// With a credential that is confined to the project with this id.
     pub fn call_within(&mut self, project: &str, request: Request) -> Result<Response, api::Error> {
         self.calls += 1;
-        let caller = api::Caller { serials: [1, 2].map(Serial), project: Some(project.to_owned()) };
+        let caller =
+            api::Caller { serials: [1, 2].map(Serial).into(), project: Some(project.to_owned()) };
         self.managers[0].core.handle_call_by(self.now, self.calls, request, None, Some(caller));
         self.answer(self.calls)
+    }
+
+    pub fn answer_if_given(&mut self, call: u64) -> Option<Result<Response, api::Error>> {
+        self.responses.remove(&call)
     }
 
     /// Takes no time if the call has been answered already.
@@ -389,6 +408,11 @@ impl World {
     }
 }
 
+/// A token serves for only one volume.
+pub fn token_for(name: &str, number: u64) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(number, name.as_bytes())
+}
+
 pub fn create(name: &str, size_bytes: u64, token: u64) -> Request {
     let cache = Default::default();
     Request::Create(NewVolume {
@@ -396,7 +420,7 @@ pub fn create(name: &str, size_bytes: u64, token: u64) -> Request {
         size_bytes,
         cache,
         limits: Default::default(),
-        token: Some(token),
+        token: Some(token_for(name, token)),
         ..Default::default()
     })
 }

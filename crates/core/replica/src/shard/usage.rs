@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_store::Store;
 use holdfast_wire::control::{CopyState, Report};
 use holdfast_wire::usage::{GroupUsage, LayerUsage};
@@ -21,28 +21,29 @@ const LAYERS_AT_ONCE: usize = 4096;
 pub struct UsageReports(BTreeMap<GroupId, (Time, u64)>);
 
 impl UsageReports {
-    /// `store` gives that of the report's drive in this position.
     pub fn take_due<'a>(
         &mut self,
         now: Time,
         report: &Report,
-        store: impl Fn(usize) -> Option<&'a Store>,
+        store: impl Fn(DriveId) -> Option<&'a Store>,
     ) -> Vec<GroupUsage> {
         let (told, mut due) = (std::mem::take(&mut self.0), Vec::new());
-        for (bay, drive) in report.drives.iter().enumerate() {
+        for drive in &report.drives {
             for copy in drive.copies.iter().filter(|it| it.state == CopyState::Serving) {
                 let last = told.get(&copy.group).copied();
                 self.0.extend(last.map(|it| (copy.group, it)));
                 let pause = |blocks| if blocks == copy.blocks { UNCHANGED } else { AFTER_A_CHANGE };
                 if last.is_none_or(|(at, blocks)| now - at >= pause(blocks)) {
-                    due.push((last, copy.group, copy.blocks, bay));
+                    due.push((last, copy.group, copy.blocks, drive.drive));
                 }
             }
         }
         due.sort_unstable();
         let (mut usages, mut count) = (Vec::new(), 0);
-        for (_, group, blocks, bay) in due {
-            let Some(store) = store(bay).filter(|_| count < LAYERS_AT_ONCE) else { break };
+        for (_, group, blocks, drive) in due {
+            let Some(store) = drive.filter(|_| count < LAYERS_AT_ONCE).and_then(&store) else {
+                continue;
+            };
             let layers = store.layers_in(group).filter(|it| it.0 != VolumeId::CATALOG);
             let layers = Vec::from_iter(layers.map(|(volume, layer, it)| LayerUsage {
                 volume,

@@ -254,10 +254,7 @@ impl Client {
                 .map(|IgnoredAny| ())
         };
         let holds = matches!(before.state, AttachmentState::Active | AttachmentState::Releasing);
-        let generation = (holds && !force)
-            .then(|| self.show(&before.volume))
-            .transpose()?
-            .map(|it| it.generation);
+        let held = (holds && !force).then(|| self.show(&before.volume)).transpose()?;
         ask(force)?;
         let has_ended = |now: &Option<AttachmentInfo>| {
             now.as_ref().is_none_or(|it| it.state == AttachmentState::Deposed)
@@ -271,8 +268,18 @@ impl Client {
                  see `holdfast status`, or release with --force, which loses writes that were not flushed"
             )));
         }
-        if generation.is_some_and(|it| self.show(volume).is_ok_and(|now| now.released < it)) {
-            return Err(super::workflows::not_let_go(gateway, volume));
+        if holds && force {
+            self.await_fences(|| Ok(self.show(volume)?.fencing));
+        }
+        if let Some(held) = held {
+            let now = self.about(&held).show(volume).map_err(|why| {
+                why.kind.because(format!(
+                    "{id} has ended, but whether its last writes were saved is unknown: {why}"
+                ))
+            })?;
+            if !now.was_saved(before.generation.unwrap_or(held.generation)) {
+                return Err(super::workflows::not_let_go(gateway, volume));
+            }
         }
         // Its gateway would soon say the same, unless the guest has not gone after all.
         self.poll(now, SETTLE, |_| self.show_attachment(id), Option::is_none)?;
@@ -289,6 +296,9 @@ impl Client {
         let before = self.list_gateways()?.into_iter().find(|it| it.name == name);
         let call = Call::post(gateway_path(name, "/evacuate"), &Detach { force });
         let after = once_silent(|| looking.change(&call))?;
+        self.await_fences(|| {
+            Ok(self.list_gateways()?.iter().any(|it| it.name == name && it.fencing > 0))
+        });
         Ok(before.unwrap_or(after))
     }
 

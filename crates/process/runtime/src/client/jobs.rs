@@ -2,8 +2,6 @@
 //!
 //! Invariant: a command that gives up waiting to destroy something cancels its job, or says that it could not.
 
-mod clock;
-
 use std::time::Duration;
 
 use holdfast_manager::api::{
@@ -72,7 +70,11 @@ impl Client {
         Err(match (now.state, &before.gateway) {
             (VolumeState::Detaching | VolumeState::Failed, _) => not_let_go_yet(&now),
             _ if now.gateway.is_some() && now.generation == before.generation => in_use(&now, "is"),
-            (_, Some(gateway)) if now.released < before.generation => not_let_go(gateway, &now.name),
+            (_, Some(gateway)) if !now.was_saved(before.generation) => not_let_go(gateway, &now.name),
+            _ if job.state == JobState::Unknown => ErrorKind::Conflict.because(format!(
+                "{id} has ended, and the managers cannot say how. Look at {}, and repeat the command if it is still wanted",
+                now.name
+            )),
             _ => ErrorKind::Conflict.because(format!(
                 "the {} of {} has been cancelled, or the volume has changed meanwhile. It has been detached, and no \
                  more. Look again, and repeat the command if it is still wanted",

@@ -5,6 +5,7 @@
 
 mod attachments;
 mod changes;
+mod clock;
 mod connector;
 mod credentials;
 mod jobs;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::VolumeId;
 use holdfast_manager::api::{
-    AttachmentState, DriveCondition, Error, ErrorKind, NewJob, Status, VolumeInfo, VolumeState,
+    AttachmentState, DriveCondition, Error, ErrorKind, NewJob, Status, Use, VolumeInfo, VolumeState,
 };
 use holdfast_map::Refusal;
 
@@ -83,6 +83,9 @@ impl Client {
             }
             asked => asked?,
         };
+        if force {
+            self.await_fences(|| Ok(self.about(&asked).show(name)?.fencing));
+        }
         let holder = asked.gateway.clone().or(holder).filter(|_| !force);
         let (generation, same) = (asked.generation, self.about(&asked));
         let over = |now: &VolumeInfo| now.gateway.is_none() || now.generation != generation;
@@ -90,7 +93,7 @@ impl Client {
             |now: &VolumeInfo| matches!(now.state, VolumeState::Detaching | VolumeState::Failed);
         let volume = same.watch(asked, timeout, |now| over(now) || !is_pending(now))?;
         if over(&volume) {
-            let Some(holder) = holder.filter(|_| volume.released != generation) else {
+            let Some(holder) = holder.filter(|_| !volume.was_saved(generation)) else {
                 return Ok(volume);
             };
             return Err(not_let_go(&holder, name));
@@ -98,6 +101,18 @@ impl Client {
             return Err(in_use(&volume, "is"));
         }
         Err(not_let_go_yet(&volume))
+    }
+
+    /// Waits until the groups have shut a deposed guest out. Force must work while none serves, so this only warns.
+    pub(super) fn await_fences(&self, is_fencing: impl Fn() -> Result<bool, Error>) {
+        if is_fencing().and_then(|it| self.poll(it, SETTLE, |_| is_fencing(), |it| !it))
+            != Ok(false)
+        {
+            tracing::warn!(
+                "Not every group is known to have shut the old host out yet. If its guest still runs, its \
+                 writes may reach the disk until they have, or until another host has the volume open."
+            );
+        }
     }
 
     /// A volume that is attached but not in use is detached first.
@@ -138,7 +153,7 @@ impl Client {
 
     /// The volume, once its gateways have said how many clients it has. Until then it shows none.
     pub fn count_clients(&self, name: &str, timeout: Duration) -> Result<VolumeInfo, Error> {
-        // A detach hides whether the gateway has reported, and may yet be refused.
+        // A detach may yet be refused.
         let is_unknown = |now: &VolumeInfo| {
             matches!(now.state, VolumeState::Unconfirmed | VolumeState::Detaching)
         };
@@ -148,8 +163,10 @@ impl Client {
                 .find(|it| it.state == AttachmentState::Incoming && !it.ready)
                 .cloned()
         };
-        let is_counted = |now: &VolumeInfo| {
-            now.clients > 0 || (!is_unknown(now) && silent_successor(now).is_none())
+        let is_counted = |now: &VolumeInfo| match Use::of(&now.attachments) {
+            Use::InUse => true,
+            Use::Idle => !is_unknown(now),
+            Use::Unknown => false,
         };
         let volume = self.watch(self.show(name)?, timeout, is_counted)?;
         Err(ErrorKind::Unavailable.because(match silent_successor(&volume) {
@@ -167,7 +184,7 @@ impl Client {
     pub(super) fn await_no_clients(&self, mut volume: VolumeInfo) -> Result<VolumeInfo, Error> {
         // The managers refuse to detach a named one, and say whose it is.
         if volume.attachments.first().is_some_and(|it| it.holder.is_none()) {
-            let idle = |now: &VolumeInfo| now.clients == 0 && now.state != VolumeState::Unconfirmed;
+            let idle = |now: &VolumeInfo| Use::of(&now.attachments) == Use::Idle;
             volume = self.watch(volume, SETTLE, idle)?;
             if !idle(&volume) {
                 return Err(in_use(&volume, if volume.clients > 0 { "is" } else { "may be" }));

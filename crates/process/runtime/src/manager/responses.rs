@@ -31,7 +31,7 @@ impl FromRequestParts<Sender> for Core {
 
     async fn from_request_parts(parts: &mut Parts, sender: &Sender) -> Result<Self, Response> {
         let certificate: &Accepted = parts.extensions.get().expect("the guard adds it");
-        let serials = [certificate.serial, certificate.authority];
+        let serials = certificate.serials().collect();
         // One that names no project is confined to none.
         let is_confined = certificate.identity.role == Role::Project;
         let caller = api::Caller {

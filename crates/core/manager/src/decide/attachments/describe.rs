@@ -4,7 +4,7 @@
 
 use holdfast_map::{Attachment, AttachmentId, Deposed, Phase, Role};
 
-use crate::api::{AttachmentInfo, AttachmentState, Error, ErrorKind, VisitorInfo};
+use crate::api::{AttachmentInfo, AttachmentState, Error, ErrorKind, Use, VisitorInfo};
 use crate::fleet::View;
 use crate::mirror::VolumeRecord;
 
@@ -67,7 +67,7 @@ fn describe(
         _ => serial >= attachment.since,
     };
     let ready = report.is_some_and(|it| is_about_it(it.serial, it.generation));
-    Some(AttachmentInfo {
+    let info = AttachmentInfo {
         id: attachment.id.to_string(),
         volume: spec.name.clone(),
         gateway: gateway.info.name.clone(),
@@ -88,11 +88,14 @@ fn describe(
         from: attachment.from.map(|it| it.to_string()),
         ready,
         current: report.is_some_and(|it| it.serial >= volume.attachments.serial),
+        generation: (role == Role::Holder).then_some(volume.generation),
+        usage: Use::Unknown,
         clients: report.map_or(0, |it| it.clients),
         remote_clients: report.map_or(0, |it| it.remote_clients),
         has_remote_clients: attachment.has_remote_client
             || report.is_some_and(|it| it.remote_clients > 0),
-    })
+    };
+    Some(AttachmentInfo { usage: Use::of(std::slice::from_ref(&info)), ..info })
 }
 
 fn describe_deposed(
@@ -112,6 +115,8 @@ fn describe_deposed(
         from: None,
         ready: false,
         current: false,
+        generation: None,
+        usage: Use::Unknown,
         clients: 0,
         remote_clients: 0,
         has_remote_clients: has_remote_client,

@@ -34,7 +34,9 @@ pub fn list(view: View) -> Vec<GatewayInfo> {
 fn describe(view: View, record: &GatewayRecord) -> GatewayInfo {
     let (gateway, name, up) = (record.id(), record.info.name.clone(), is_up(view, record));
     let deposed = view.map.deposed_at(gateway).count();
-    let mut info = GatewayInfo { name, up, volumes: 0, incoming: 0, exports: 0, deposed };
+    let taken = view.map.deposed_at(gateway).filter_map(|(_, id)| view.map.volumes.get(&id.volume));
+    let fencing = taken.filter(|it| it.history.sealing.is_some()).count();
+    let mut info = GatewayInfo { name, up, volumes: 0, incoming: 0, exports: 0, deposed, fencing };
     for (id, volume) in view.map.served_at(gateway) {
         *match volume.holding_gateway() {
             _ if id != volume.spec.id => &mut info.exports,
@@ -51,7 +53,8 @@ pub fn evacuate(view: View, name: &str, force: bool) -> Result<Step<GatewayInfo>
     let (map, record) = (view.map, lookup::gateway(view.map, Some(name))?);
     let gateway = record.id();
     let served = BTreeSet::from_iter(map.served_at(gateway).map(|(_, it)| it.spec.id));
-    if served.is_empty() {
+    let coming = served.is_empty().then(|| coming_to(map, gateway));
+    if let Some(None) = coming {
         return Ok(Step::Done(describe(view, record)));
     }
     if !force {
@@ -60,6 +63,11 @@ pub fn evacuate(view: View, name: &str, force: bool) -> Result<Step<GatewayInfo>
             record,
             "stop or migrate its guests, or add --force, which gives them I/O errors",
         )?;
+    }
+    if let Some(Some(it)) = coming {
+        return Ok(Step::Edit(
+            map.amend_intent(layers::with_tasks(Some(&it), without(&it, gateway))),
+        ));
     }
     // A volume with stalled groups holds up no other.
     let is_free = |it: &&VolumeRecord| map.lock_on(Subject::Volume(it.spec.id)).is_none();
@@ -81,7 +89,22 @@ pub fn unsaved_detach(map: &Mirror, name: &str) -> Option<Key> {
     let gateway = GatewayId::named(name);
     let mut taken = map.deposed_at(gateway).map(|(_, id)| id.volume);
     let unsaved = taken.find(|&id| map.intents.contains_key(&Subject::Volume(id)));
+    let is_taken =
+        |it: &VolumeRecord| it.attachments.deposed.iter().any(|it| it.gateway == gateway);
+    let unsaved = unsaved.or_else(|| Some(volumes_to_be(map).find(is_taken)?.spec.id));
     unsaved.filter(|_| map.served_at(gateway).next().is_none()).map(Key::Volume)
+}
+
+fn volumes_to_be(map: &Mirror) -> impl Iterator<Item = VolumeRecord> {
+    map.intents.keys().filter_map(|subject| match *subject {
+        Subject::Volume(id) => map.volume_to_be(id),
+        Subject::Record(_) => None,
+    })
+}
+
+/// A volume that the gateway is to serve once the drives have saved that.
+fn coming_to(map: &Mirror, gateway: GatewayId) -> Option<VolumeRecord> {
+    volumes_to_be(map).find(|it| it.served().any(|(at, _)| at == gateway))
 }
 
 fn without(volume: &VolumeRecord, gateway: GatewayId) -> VolumeRecord {
@@ -96,11 +119,15 @@ fn without(volume: &VolumeRecord, gateway: GatewayId) -> VolumeRecord {
 /// The operator says that its host runs no guest any more. It is listed again if it ever starts.
 pub fn remove(view: View, name: &str) -> Result<Step<()>, Error> {
     let (map, gateway) = (view.map, GatewayId::named(name));
-    if map.gateways.get(&gateway).is_some_and(|it| *it.is_removed) {
-        return Ok(Step::Done(()));
+    let served = map.served_at(gateway).next().map(|(_, it)| it.clone());
+    let served = served.or_else(|| coming_to(map, gateway));
+    if let Some(removed) = map.gateways.get(&gateway).filter(|it| *it.is_removed) {
+        // No attach lands after the removal, but one may have landed between its look and its swap.
+        let back = GatewayRecord { is_removed: false.into(), ..removed.clone() };
+        return Ok(served.map_or(Step::Done(()), |_| Step::Edit(map.put(Record::Gateway(back)))));
     }
     let record = lookup::gateway(map, Some(name))?;
-    if let Some((_, volume)) = map.served_at(gateway).next() {
+    if let Some(volume) = served {
         return Err(ErrorKind::Conflict.because(format!(
             "gateway {name} still serves {}; detach its volumes, or run `holdfast gateway evacuate {name}`",
             volume.spec.name

@@ -63,7 +63,7 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     }
     let mut after = with(volume, before.after(lane.gateway, serial, step)?);
     if matches!(step, Move::Yield | Move::Abandon) && before.leaving.is_some() {
-        after.released = volume.generation;
+        map.note_saved(&mut after, volume.generation);
     }
     let edit = layers::save(map, after);
     if step != Move::RemoteClient(false) {
@@ -94,6 +94,10 @@ pub fn forget(map: &Mirror, by: GatewayId, id: AttachmentId) -> Option<Edit> {
     let Some(volume) = map.record_with(id) else {
         return without_orphans(map, |it| (it.gateway, it.id) == (by, id));
     };
+    // Until its forced detach has been saved, this is how an evacuation knows that it has not been.
+    if map.intents.contains_key(&Subject::Volume(id.volume)) {
+        return None;
+    }
     let after = with(volume, volume.attachments.forgetting(by, id)?);
     at_once(map, id.volume, layers::save(map, after))
 }

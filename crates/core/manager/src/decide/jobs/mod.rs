@@ -2,6 +2,7 @@
 //!
 //! Invariant: a step and a cancellation change the same record, so only one of them takes effect.
 
+mod endings;
 mod errands;
 mod id;
 mod progress;
@@ -10,6 +11,7 @@ use std::ops::Bound;
 
 use holdfast_block::VolumeId;
 
+pub use self::endings::note_endings;
 pub use self::id::{Aim, JobId};
 use self::progress::describe;
 use super::{Step, checks, clones, erasure, notices, projects};
@@ -32,7 +34,14 @@ pub fn decide(
         JobRequest::Show { id } => Step::Done(find(view.map, id)?),
         JobRequest::Cancel { id } => {
             let id = find(view.map, id)?;
-            cancel(view, &id)?.map(|()| id)
+            let step = cancel(view, &id)?;
+            let was_running = *first.get_or_insert(matches!(step, Step::Edit(_)).into()) == 1;
+            return Ok(step.map(|()| match describe(view, &id) {
+                job if job.state == JobState::Unknown && was_running => {
+                    Response::Job(JobInfo { state: JobState::Cancelled, ..job })
+                }
+                job => Response::Job(job),
+            }));
         }
         JobRequest::Advance { id } => {
             return Ok(advance(view, &parse(id)?, entropy)?.map(|()| Response::Done {}));
@@ -115,10 +124,9 @@ fn cancel(view: View, id: &JobId) -> Result<Step<()>, Error> {
         }
         JobId::Volume(id, aim) => (&map.volumes[id], aim),
     };
-    let name = &volume.spec.name;
     Ok(match aim {
         Aim::Snapshot(_) => return refuse("give the snapshot up with `holdfast snapshot delete`"),
-        Aim::Flatten => clones::cancel_flattening(view, name)?.map(drop),
+        Aim::Flatten => clones::cancel_flattening(view, volume)?.map(drop),
         Aim::Import => {
             let layer = volume.spec.layer;
             errands::by_force(

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, VolumeId};
 
-use super::{Aim, JobId};
+use super::{Aim, JobId, endings};
 use crate::api::{JobInfo, JobState};
 use crate::decide::{erasure, lookup, names};
 use crate::fleet::View;
@@ -15,6 +15,7 @@ use crate::mirror::{Leftovers, Mirror, Scope, VolumeRecord};
 enum Progress {
     Awaits(String),
     Ended { is_done: bool },
+    Unknown,
 }
 
 /// All that are running, and perhaps a few that are done.
@@ -63,6 +64,7 @@ pub fn describe(view: View, id: &JobId) -> JobInfo {
         Progress::Awaits(what) => (JobState::Running, Some(what)),
         Progress::Ended { is_done: true } => (JobState::Done, None),
         Progress::Ended { is_done: false } => (JobState::Cancelled, None),
+        Progress::Unknown => (JobState::Unknown, None),
     };
     let project = volume.map(|it| it.tenancy.project.clone());
     let place = if let JobId::Drain(it) | JobId::Remove(it) = id { Some(it.place()) } else { None };
@@ -134,9 +136,13 @@ fn of_aim(map: &Mirror, volume: &VolumeRecord, aim: &Aim) -> Progress {
             });
         }
         Aim::Flatten => history.parents.is_empty(),
-        Aim::Delete => volume.trashed.is_some(),
-        Aim::Rename(to) => volume.own_name() == to,
-        Aim::Rollback(stamp) => history.rollbacks.contains(stamp),
+        Aim::Delete if volume.trashed.is_some() => true,
+        Aim::Rename(to) if volume.own_name() == to => true,
+        Aim::Rollback(stamp) if history.rollbacks.contains(stamp) => true,
+        Aim::Delete | Aim::Rename(_) | Aim::Rollback(_) => match endings::was_done(volume, aim) {
+            Some(was_done) => was_done,
+            None => return Progress::Unknown,
+        },
         Aim::Snapshot(top) => match history.snapshot_at(*top) {
             Some(it) if *top >= history.vacated_below => {
                 return Progress::Awaits(format!(
@@ -147,7 +153,8 @@ fn of_aim(map: &Mirror, volume: &VolumeRecord, aim: &Aim) -> Progress {
             Some(it) if *top >= history.sealed_below => {
                 return Progress::Awaits(format!("its groups to seal {}", it.own_name()));
             }
-            found => found.is_some_and(|it| history.is_ready(it)),
+            Some(it) => history.is_ready(it),
+            None => return Progress::Unknown,
         },
         Aim::Merge if history.leftovers == Leftovers::Checking => {
             return Progress::Awaits("its parents to be read in full".into());
@@ -177,6 +184,7 @@ fn once_purged(map: &Mirror, id: VolumeId, aim: &Aim) -> Progress {
         (Aim::Erase, Some(it)) => {
             Progress::Awaits(format!("{} of its groups to free space", it.groups.len()))
         }
-        _ => Progress::Ended { is_done: matches!(aim, Aim::Delete | Aim::Erase) },
+        (Aim::Delete | Aim::Erase, _) => Progress::Ended { is_done: true },
+        _ => Progress::Unknown,
     }
 }

@@ -52,7 +52,9 @@ pub fn decide(
             clones::create(view, snapshot, (clone, clone.token.unwrap_or(drawn)), config, drawn)?
                 .map(shown)
         }
-        Request::CancelFlatten { name } => clones::cancel_flattening(view, name)?.map(shown),
+        Request::CancelFlatten { name } => {
+            clones::cancel_flattening(view, lookup::volume(map, name)?)?.map(shown)
+        }
         Request::Flatten { name } => clones::flatten(map, name, &mut call.first_number)?.map(shown),
 
         other => unreachable!("{other:?} is about something else"),

@@ -8,6 +8,8 @@ Found by a separate model run that tested upgrades.
 
 **The fix.** [The sweeper](bug-idle-tenant-loses-its-trash.md) takes an entry to free all that its volume has on the drive, and looks again. For a volume of release 1, each snapshot's `freeable_bytes` allows for all of layer 0, and so is an upper bound again.
 
+The new test found a second cause. While one manager's purge of a snapshot waited to be saved, another passed over that entry and took the next. It now waits.
+
 **The cost.** Those figures are looser.
 
 **The test** is `trash::an_entry_that_may_free_enough_is_purged_alone`. The first script stops writing at 92%, where nothing is purged any more.

@@ -89,3 +89,19 @@ fn a_rollback_whose_first_try_waits_for_the_drives_says_that_it_may_yet_happen()
     cluster.start(&cluster.out_of_action())?;
     cluster.finish()
 }
+
+#[test]
+fn asking_for_an_attached_volumes_uri_stops_an_earlier_purge() -> Result<()> {
+    use holdfast_runtime::ClusterFile;
+    use holdfast_runtime::client::{Client, Deletion};
+
+    let cluster = Cluster::up(one_drive_each())?;
+    cluster.volume("db", "--size 8M")?;
+    let file = ClusterFile::find(Some(&cluster.dir().join("cluster.toml")))?;
+    let earlier = Client::new(&file).as_of_now()?;
+    cluster.run("volume uri db")?;
+    let purge = Deletion { purge: true, ..Deletion::default() };
+    let refusal = earlier.delete("db", purge, std::time::Duration::from_secs(30)).unwrap_err();
+    assert_eq!(refusal.kind, holdfast_manager::api::ErrorKind::Outdated);
+    cluster.finish()
+}

@@ -10,8 +10,8 @@
 use holdfast_block::VolumeId;
 
 use super::jobs::{Aim, JobId};
-use super::late_calls;
-use crate::api::{Error, JobRequest, ProjectRequest, Request, TrashRequest};
+use super::{late_calls, lookup};
+use crate::api::{Attach, Error, JobRequest, ProjectRequest, Request, SnapshotName, TrashRequest};
 use crate::etcd::Revision;
 use crate::mirror::{Edit, Key, Mirror, ProjectRecord, Record, shuffle};
 
@@ -21,8 +21,10 @@ const SLOTS: u64 = 4096;
 /// What it is a bar to.
 #[derive(Clone, Copy)]
 pub enum Bar {
-    /// A delete, a rollback or a rename.
+    /// A delete, a rollback, a rename, or anything that takes the volume from its gateway.
     Disposal(VolumeId),
+    /// The delete of the snapshot with this id, or the end of its exports.
+    Snapshot(u64),
     Settings(VolumeId),
     Limits(VolumeId),
     Flattening(VolumeId),
@@ -43,6 +45,7 @@ impl Bar {
                 JobId::Scrub(_) => return None,
             },
             Request::Attach { name, .. } => Self::Disposal(id(name)?),
+            Request::Export { snapshot, .. } => Self::of_a_snapshot(map, snapshot)?,
             Request::Trash(it @ TrashRequest::Undelete { .. }) => Self::Disposal(it.id()?.volume),
             Request::CancelFlatten { name } => Self::Flattening(id(name)?),
             Request::Undrain { .. } => Self::Drains,
@@ -59,7 +62,14 @@ impl Bar {
             }
             Request::Delete { name, .. }
             | Request::MoveToTrash { name, .. }
-            | Request::Rename { name, .. } => Self::Disposal(id(name)?),
+            | Request::Rename { name, .. }
+            | Request::Detach { name, .. }
+            | Request::Attach { name, how: Attach { force: true, .. } } => {
+                Self::Disposal(id(name)?)
+            }
+            Request::DeleteSnapshot { snapshot, .. } | Request::Unexport { snapshot } => {
+                Self::of_a_snapshot(map, snapshot)?
+            }
             Request::Rollback { snapshot, .. } => Self::Disposal(id(&snapshot.volume)?),
             Request::Flatten { name } => Self::Flattening(id(name)?),
             Request::Drain { .. }
@@ -68,6 +78,11 @@ impl Bar {
             Request::StartMaintenance { .. } => Self::Maintenance,
             _ => return Self::of_a_setting(map, request),
         })
+    }
+
+    fn of_a_snapshot(map: &Mirror, name: &SnapshotName) -> Option<Self> {
+        let (volume, snapshot) = lookup::snapshot(map, name).ok()?;
+        Some(Self::Snapshot(volume.snapshot_number(snapshot)))
     }
 
     /// These stop each other.
@@ -101,6 +116,7 @@ impl Bar {
             Self::Drains => (5, 0),
             Self::Maintenance => (6, 0),
             Self::Balancer => (7, 0),
+            Self::Snapshot(id) => (8, id),
         };
         shuffle(subject, 0).wrapping_add(kind) % SLOTS
     }

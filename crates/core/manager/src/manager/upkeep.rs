@@ -139,9 +139,9 @@ impl Manager {
             let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
             let (edits, to_verify) = self.upkeep.leftovers.plan(view);
             batch.extend(edits);
-            to_verify.into_iter().for_each(|group| self.order_verification(group));
             let swaps = self.upkeep.scheduler.plan(view, &self.config);
             scheduled.extend(swaps.into_iter().map(|it| self.map.write_ahead_apart(it)));
+            to_verify.into_iter().for_each(|group| self.order_verification(group));
         }
         batch.extend(self.upkeep.sweeper.plan(View {
             now,

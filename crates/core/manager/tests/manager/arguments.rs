@@ -32,7 +32,7 @@ fn limited(name: &str) -> NewVolume {
         size_bytes: SIZE,
         cache,
         limits,
-        token: Some(2),
+        token: Some(crate::world::token_for(name, 2)),
         ..Default::default()
     }
 }

@@ -127,7 +127,9 @@ fn a_delete_spares_a_later_snapshot_protection_or_undelete() {
             assert_eq!(state(&mut world, &job), JobState::Done);
             run(&mut world, [Request::Trash(TrashRequest::Undelete { id, name: None })]);
         }
-        assert_eq!(state(&mut world, &job), JobState::Cancelled, "{event:?}");
+        let expected = if event.is_none() { JobState::Done } else { JobState::Cancelled };
+        assert_eq!(state(&mut world, &job), expected, "{event:?}");
+        assert_eq!(show(&mut world).name, "db");
     }
 }
 

@@ -410,7 +410,7 @@ impl World {
 
 /// A token serves for only one volume.
 pub fn token_for(name: &str, number: u64) -> u64 {
-    twox_hash::XxHash3_64::oneshot_with_seed(number, name.as_bytes())
+    twox_hash::XxHash3_64::oneshot(format!("{name} {number}").as_bytes())
 }
 
 pub fn create(name: &str, size_bytes: u64, token: u64) -> Request {

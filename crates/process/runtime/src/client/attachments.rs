@@ -156,7 +156,10 @@ impl Client {
         // A flattening ends the attachment that it made, unless the managers hear that it is wanted.
         let will_stay = holds && !(volume.flattening && self.may_attach());
         if own.is_some() && volume.unfinished.is_none() && (will_stay || self.is_hypervisor()) {
-            self.await_guests(volume, &here, timeout)
+            // This stops any earlier delete or detach that is still on its way. A guest can start without it.
+            let again = Attach { gateway: Some(here.clone()), holder, ..Attach::default() };
+            let ask = || self.change_once(&Call::post(volume_path(name, "/attach"), &again)).ok();
+            self.await_guests(self.may_attach().then(ask).flatten().unwrap_or(volume), &here, timeout)
         } else if holder.is_some() || from.is_some() || volume.gateway.is_none() {
             self.attach_guest(name, Attach { holder, from, ..Attach::default() }, timeout)
         } else {

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Instant;
 
 use holdfast_manager::api::{Error, ErrorKind, MapRevision};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use ureq::http::Method;
 
 use super::{CALL_TIMEOUT, Call, Client, PATIENCE, RETRY_AFTER};
@@ -54,6 +54,11 @@ impl Client {
                 outcome => return outcome.map_err(with_its_effect),
             }
         }
+    }
+
+    /// For a change that its caller can go without, and so does not wait for.
+    pub(super) fn change_once(&self, call: &Call) -> Result<IgnoredAny, Error> {
+        self.call_once(&Call { seen: self.looking()?.seen, ..call.clone() })
     }
 
     /// The outer error is from before the first try.

@@ -44,7 +44,7 @@ pub fn is_room_coming(view: View, project: &str, drive: DriveId) -> bool {
 /// The project's oldest entries of those that may free anything on the drive.
 pub fn relief(view: View, project: &str, drive: DriveId) -> Vec<TrashId> {
     let map = view.map;
-    let volumes = map.volumes_of(project, None).filter(|it| trash::is_settled(map, it));
+    let volumes = map.volumes_of(project, None).filter(|it| it.doubts.is_empty());
     let by_age = BTreeSet::from_iter(volumes.flat_map(VolumeRecord::trash_ids).filter_map(|id| {
         let (_, trashed) = map.trashed(id).filter(|it| !it.1.is_purged())?;
         Some((trashed.deleted_at, map.modified(Key::Volume(id.volume)), id))
@@ -52,6 +52,10 @@ pub fn relief(view: View, project: &str, drive: DriveId) -> Vec<TrashId> {
     let (mut due, mut freed) = (Vec::new(), 0);
     for (.., id) in by_age {
         let most = most_freed(view, id, drive).unwrap_or(ENOUGH_BYTES);
+        // Its change may be another manager's purge.
+        if most > 0 && !trash::is_settled(map, &map.volumes[&id.volume]) {
+            break;
+        }
         due.extend((most > 0).then_some(id));
         freed += most;
         if freed >= ENOUGH_BYTES {

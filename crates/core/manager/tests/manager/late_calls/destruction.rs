@@ -84,7 +84,10 @@ fn a_request_that_finds_nothing_to_change_still_stops_earlier_ones() {
     let cancel = JobRequest::Cancel { id: format!("delete:{}", show(&mut world).id) };
     assert_stopped_by(&mut world, late.clone(), &[Request::Job(cancel)]);
     assert_stopped_by(&mut world, late, &[attach("a", false)]);
-    run(&mut world, [protect(true)]);
+    let detach = Request::Detach { name: "db".into(), force: true };
+    assert_stopped_by(&mut world, detach, &[attach("a", false)]);
+    run(&mut world, [export("db@then"), protect(true)]);
+    assert_stopped_by(&mut world, snapshots::delete("db@then"), &[export("db@then")]);
     assert_stopped_by(&mut world, protect(false), &[protect(true)]);
 
     let mut world = World::healthy(4, 8, 1);

@@ -115,7 +115,14 @@ impl Judge {
                 "nobody purged {old:?}"
             );
         };
-        if new.generation > old.generation && new.gateway.is_none() {
+        // An attach that was ended by force while it waited to be saved also leaves a new generation.
+        let was_there = |it: &AttachmentInfo| {
+            old.attachments.iter().chain(&old.deposed).any(|was| was.id == it.id)
+        };
+        if new.generation > old.generation
+            && new.gateway.is_none()
+            && new.deposed.iter().all(was_there)
+        {
             self.check_harm(old, Harm::Rollback);
         }
         let life = self.lives.entry(old.id).or_default();

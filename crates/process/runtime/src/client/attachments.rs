@@ -159,7 +159,11 @@ impl Client {
             // This stops any earlier delete or detach that is still on its way. A guest can start without it.
             let again = Attach { gateway: Some(here.clone()), holder, ..Attach::default() };
             let ask = || self.change_once(&Call::post(volume_path(name, "/attach"), &again)).ok();
-            self.await_guests(self.may_attach().then(ask).flatten().unwrap_or(volume), &here, timeout)
+            self.await_guests(
+                self.may_attach().then(ask).flatten().unwrap_or(volume),
+                &here,
+                timeout,
+            )
         } else if holder.is_some() || from.is_some() || volume.gateway.is_none() {
             self.attach_guest(name, Attach { holder, from, ..Attach::default() }, timeout)
         } else {

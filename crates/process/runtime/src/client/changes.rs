@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Instant;
 
 use holdfast_manager::api::{Error, ErrorKind, MapRevision};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use ureq::http::Method;
 
 use super::{CALL_TIMEOUT, Call, Client, PATIENCE, RETRY_AFTER};
@@ -57,7 +57,7 @@ impl Client {
     }
 
     /// For a change that its caller can go without, and so does not wait for.
-    pub(super) fn change_once(&self, call: &Call) -> Result<IgnoredAny, Error> {
+    pub(super) fn change_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         self.call_once(&Call { seen: self.looking()?.seen, ..call.clone() })
     }
 

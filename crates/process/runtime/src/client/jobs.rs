@@ -45,6 +45,20 @@ impl Client {
         self.change(&Call::post(volume_path(volume, "/jobs"), job))
     }
 
+    /// `job` makes a delete or a rollback of this attached volume, with or without force.
+    pub(super) fn force_job(
+        &self,
+        volume: &VolumeInfo,
+        job: impl Fn(bool) -> NewJob,
+    ) -> Result<(), Error> {
+        if volume.attachments.iter().any(|it| it.generation.is_some()) {
+            return self.begin_job(&volume.name, &job(true)).map(drop);
+        }
+        // Early in an upgrade the managers run release 2, which shows no such generation, and takes two steps.
+        self.ask_detach(&volume.name, true)?;
+        Self { seen: None, ..self.about(volume) }.begin_job(&volume.name, &job(false)).map(drop)
+    }
+
     /// For a job that detaches the volume, if that is attached and has no client.
     pub(super) fn run_job(
         &self,

@@ -119,15 +119,15 @@ impl Client {
     pub fn delete(&self, name: &str, how: Deletion, timeout: Duration) -> Result<VolumeId, Error> {
         let (looking, volume) = (self.looking()?, self.show(name)?);
         let (id, Deletion { with_snapshots, purge, force }) = (volume.id, how);
-        let job = NewJob::Delete { id, with_snapshots, purge, force };
         if volume.gateway.is_none() {
-            looking.ask_delete(name, id, how)?;
-        } else if force {
-            looking.begin_job(name, &job)?;
-        } else {
-            // So that nobody is told to stop a guest for a delete that would be refused anyway.
-            self.check_delete(name, with_snapshots)?;
-            looking.run_job(volume, &job, timeout)?;
+            return looking.ask_delete(name, id, how).map(|()| id);
+        }
+        // So that nobody is told to stop a guest for a delete that would be refused anyway.
+        self.check_delete(name, with_snapshots)?;
+        let job = |force| NewJob::Delete { id, with_snapshots, purge, force };
+        match force {
+            true => looking.force_job(&volume, job)?,
+            false => looking.run_job(volume, &job(false), timeout)?,
         }
         Ok(id)
     }

@@ -28,7 +28,7 @@ pub fn kind_of(request: &Request) -> Option<u64> {
     Some(match request {
         Create(_) => 0,
         Clone { .. } => 1,
-        Rename { .. } => 2,
+        Rename { .. } | Finish { .. } => 2,
         Set { .. } => 3,
         Resize { .. } => 4,
         Grow { .. } => 5,
@@ -118,7 +118,7 @@ pub fn draw(dice: &mut Dice, volumes: &[VolumeInfo]) -> Option<Request> {
             3 => Request::Evacuate { gateway, force },
             4 => Request::RemoveGateway { gateway: "b".into() },
             _ => Request::Create(NewVolume {
-                name: other,
+                name: if force { import_name(&other).unwrap() } else { other },
                 size_bytes: 1 << 30,
                 project,
                 serial,
@@ -147,6 +147,16 @@ pub fn draw(dice: &mut Dice, volumes: &[VolumeInfo]) -> Option<Request> {
             snapshot,
             clone: NewClone { name: other, project, serial, token, ..Default::default() },
         },
+        1..9 if is_of_an_import(&name) => {
+            let how = Finish {
+                id,
+                generation: volume.generation,
+                name: Some(other),
+                protect: force,
+                accept_partial: flag,
+            };
+            Request::Finish { name, how }
+        }
         1 => Request::Rename { name, id, to: other },
         2 | 3 => set(VolumeSettings { protected: Some(force), ..blank }),
         4 => set(VolumeSettings { project, ..blank }),

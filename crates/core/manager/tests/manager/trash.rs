@@ -188,6 +188,25 @@ fn an_entry_that_may_free_enough_is_purged_alone() {
 }
 
 #[test]
+fn another_projects_empty_volumes_hold_up_no_purge_for_room() {
+    let mut world = world_with("old");
+    let db = world.volume(0, create("db", SIZE, 1));
+    project(&mut world, "p", Quota::default());
+    let names = Vec::from_iter((0..50).map(|it| format!("v{it}")));
+    names.iter().for_each(|it| drop(world.volume(0, create_in("p", it))));
+    run(&mut world, [trash("old")]);
+    for name in &names {
+        world.call(0, purge(name)).unwrap();
+        for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
+            let held_up = db.groups.iter().map(|&group| (group, db.id)).collect();
+            bay.shortage = Shortage { is_out_of_room: true, held_up };
+        }
+        (0..5).for_each(|_| world.tick());
+    }
+    assert_eq!(entries(&mut world), []);
+}
+
+#[test]
 fn a_rollback_keeps_what_it_replaces() {
     let mut world = world_with("db");
     let back = Request::Rollback {

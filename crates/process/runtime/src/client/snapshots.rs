@@ -109,14 +109,14 @@ impl Client {
         let (looking, id) = (self.looking()?, self.show_snapshot(to)?.id);
         let before = self.show(&to.volume)?;
         let (token, same) = (entropy(), self.about(&before));
-        let job = NewJob::Rollback { snapshot: to.name.clone(), id, token, purge, force };
+        let job = |force| NewJob::Rollback { snapshot: to.name.clone(), id, token, purge, force };
         // A protected one is refused at once, so that nobody stops its guest in vain.
         match before.gateway.clone().filter(|_| !before.protected) {
             Some(_) if force => {
-                looking.begin_job(&to.volume, &job).and_then(|_| same.show(&to.volume))
+                looking.force_job(&before, job).and_then(|()| same.show(&to.volume))
             }
             Some(gateway) => {
-                looking.run_job(before, &job, timeout)?;
+                looking.run_job(before, &job(false), timeout)?;
                 Ok(same.await_guests(same.show(&to.volume)?, &gateway, timeout)?.volume)
             }
             None => {

@@ -32,12 +32,15 @@ pub fn projects_held_up_by(view: View<'_>, drive: DriveId) -> BTreeSet<&str> {
     volumes.map(|it| it.tenancy.project.as_str()).collect()
 }
 
-/// Whether the drive has yet to free what has been purged already.
+/// Whether the drive has yet to free enough of what has been purged already.
 pub fn is_room_coming(view: View, project: &str, drive: DriveId) -> bool {
     let map = view.map;
     let is_here = |id: &GroupId| map.groups.get(id).is_some_and(|it| it.awaits(drive));
     let mut merges = map.volumes_of(project, None).flat_map(|it| &it.history.merging);
-    groups_on(map, drive).any(|it| view.is_serving(it) && map.purges_in(it.id).next().is_some())
+    let serving = groups_on(map, drive).filter(|it| view.is_serving(it));
+    let purged = serving.flat_map(|it| map.purges_in(it.id));
+    let layers = purged.flat_map(|(group, volume)| view.fleet.ledger.layers_in(group, volume));
+    usage::bytes(layers.map(|it| it.data_blocks).sum()) >= ENOUGH_BYTES
         || merges.any(|it| it.groups.iter().any(is_here))
 }
 

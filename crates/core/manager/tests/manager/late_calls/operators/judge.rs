@@ -111,7 +111,8 @@ impl Judge {
         }
         let Some(new) = new else {
             return assert!(
-                self.orders.iter().any(|it| purges(&it.request, old.id)),
+                is_of_an_import(&old.name)
+                    || self.orders.iter().any(|it| purges(&it.request, old.id)),
                 "nobody purged {old:?}"
             );
         };

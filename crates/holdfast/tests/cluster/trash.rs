@@ -105,3 +105,27 @@ fn asking_for_an_attached_volumes_uri_stops_an_earlier_purge() -> Result<()> {
     assert_eq!(refusal.kind, holdfast_manager::api::ErrorKind::Outdated);
     cluster.finish()
 }
+
+#[test]
+fn an_unaligned_trim_on_full_drives_purges_nothing() -> Result<()> {
+    let cluster = Cluster::up(Spec { drive_bytes: 64 << 20, ..one_drive_each() })?;
+    cluster.run("project create acme")?;
+    let mut disk = connect(&cluster.volume("live", "--size 4M --project acme")?)?;
+    save(&mut disk, &noise(1, MIB))?;
+    save(&mut connect(&cluster.volume("old", "--size 4M --project acme")?)?, &noise(2, MIB))?;
+    let (mut hog, mut at) = (connect(&cluster.volume("hog", "--size 1G")?)?, 0);
+    for bytes in [MIB, 4096, 4096, 4096] {
+        while hog.write(at, &noise(3, bytes), true).is_ok() {
+            at += bytes as u64;
+        }
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+    cluster.run("volume delete old --force")?;
+    for turn in 0..40 {
+        // It may well be refused.
+        drop(disk.trim(turn * 16384 + 3584, 4096));
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    cluster.run("volume undelete old")?;
+    cluster.finish()
+}

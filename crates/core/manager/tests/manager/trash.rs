@@ -169,20 +169,7 @@ fn an_entry_that_may_free_enough_is_purged_alone() {
     let newer = world.volume(0, create("newer", SIZE, 2));
     run(&mut world, [trash("newer")]);
     let parts = [(db.id, 0, 1 << 14), (db.id, 1, 1), (newer.id, 0, 1)];
-    let layers = Vec::from(parts.map(|(volume, layer, blocks)| LayerUsage {
-        volume,
-        layer: LayerId(layer),
-        data_blocks: blocks,
-        covered_blocks: blocks,
-    }));
-    let usage =
-        world.groups().into_iter().map(|it| GroupUsage { group: it.id, layers: layers.clone() });
-    let (from, usage) = (Endpoint::Shard(world.servers[0].id), ToManager::Usage(usage.collect()));
-    (0..3).for_each(|manager| world.tell(manager, from, usage.clone()));
-    for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
-        let held_up = db.groups.iter().map(|&group| (group, db.id)).collect();
-        bay.shortage = Shortage { is_out_of_room: true, held_up };
-    }
+    run_short(&mut world, &db, parts);
     world.run(2);
     assert_eq!(names_in_trash(&mut world), ["newer"]);
 }
@@ -204,6 +191,40 @@ fn another_projects_empty_volumes_hold_up_no_purge_for_room() {
         (0..5).for_each(|_| world.tick());
     }
     assert_eq!(entries(&mut world), []);
+}
+
+/// `db` finds no room. Each part is a volume, a layer, and its blocks in every group.
+fn run_short<const N: usize>(
+    world: &mut World,
+    db: &VolumeInfo,
+    parts: [(holdfast_block::VolumeId, u32, u64); N],
+) {
+    let layers = Vec::from(parts.map(|(volume, layer, blocks)| LayerUsage {
+        volume,
+        layer: LayerId(layer),
+        data_blocks: blocks,
+        covered_blocks: blocks,
+    }));
+    let usage =
+        world.groups().into_iter().map(|it| GroupUsage { group: it.id, layers: layers.clone() });
+    let (from, usage) = (Endpoint::Shard(world.servers[0].id), ToManager::Usage(usage.collect()));
+    (0..3).for_each(|manager| world.tell(manager, from, usage.clone()));
+    for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
+        let held_up = db.groups.iter().map(|&group| (group, db.id)).collect();
+        bay.shortage = Shortage { is_out_of_room: true, held_up };
+    }
+}
+
+#[test]
+fn an_empty_clone_goes_before_newer_trash_if_it_keeps_a_deleted_parent() {
+    let mut world = World::healthy(3, 3, 1);
+    let [image, newer, db] =
+        ["image", "newer", "db"].map(|it| world.volume(0, create(it, SIZE, 1)));
+    run(&mut world, [take("image@s"), clone("image@s", "vm")]);
+    run(&mut world, ["vm", "image", "newer"].map(trash));
+    run_short(&mut world, &db, [(image.id, 0, 1 << 14), (newer.id, 0, 1)]);
+    world.run(6);
+    assert_eq!(names_in_trash(&mut world), ["newer"]);
 }
 
 #[test]

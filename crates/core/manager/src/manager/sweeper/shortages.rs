@@ -71,6 +71,13 @@ pub fn relief(view: View, project: &str, drive: DriveId) -> Vec<TrashId> {
 /// All that its volume has on the drive, because a store does not always know which layer has a block.
 fn most_freed(view: View, id: TrashId, drive: DriveId) -> Option<u64> {
     let (map, ledger) = (view.map, &view.fleet.ledger);
+    // Its parent may be free to go after it.
+    let is_in_trash = |(volume, top)| {
+        [None, Some(top)].iter().any(|&snapshot| map.trash.contains(&TrashId { volume, snapshot }))
+    };
+    if id.snapshot.is_none() && map.volumes[&id.volume].history.parent_ids().any(is_in_trash) {
+        return None;
+    }
     let mut groups = map.volumes[&id.volume].spec.groups.clone();
     groups.retain(|it| map.groups.get(it).is_some_and(|it| it.awaits(drive)));
     if groups.is_empty() || usage::freeable_in_trash(view, id)? == 0 {

@@ -50,6 +50,8 @@ pub struct Stream {
     beneath: Option<Beneath>,
     /// The same, if it is a trim and room is short.
     survey: Option<Survey>,
+    /// The numbers of the queued writes that had only zeros until they were merged, as the ends of a trim do.
+    zeroings: Vec<u64>,
     copy_ups: CopyUps,
     /// The group's operation that is this stream's latest write, or else `opened_after`.
     last_numbered: u64,
@@ -73,7 +75,9 @@ enum State {
 impl Stream {
     fn take_first(&mut self) -> Write {
         (self.beneath, self.survey) = (None, None);
-        self.queue.pop_front().expect("the caller looked at it")
+        let write = self.queue.pop_front().expect("the caller looked at it");
+        self.zeroings.retain(|&number| number > write.number);
+        write
     }
 
     /// Of the first in the queue. `None` while it waits for the store.
@@ -118,9 +122,13 @@ impl Stream {
     pub fn merge(&mut self, cx: &mut Context, number: u64, found: &[Block]) {
         let position = self.queue.binary_search_by_key(&number, |write| write.number);
         let position = position.expect("a padded write stays queued until it is merged");
+        if self.queue[position].payload.iter().all(|it| it.bytes.iter().all(|&byte| byte == 0)) {
+            self.zeroings.push(number);
+        }
         if !padded_write::merge(cx, &mut self.queue[position], found) {
             self.write_blocks -= window_cost(&self.queue[position]);
             self.queue.remove(position);
+            self.zeroings.pop_if(|it| *it == number);
         }
     }
 }
@@ -170,6 +178,7 @@ impl Streams {
             queue: VecDeque::new(),
             beneath: None,
             survey: None,
+            zeroings: Vec::new(),
             copy_ups: CopyUps::default(),
             last_numbered: sequencer.last,
             received: 0,
@@ -277,7 +286,7 @@ impl Streams {
             };
             let write = &stream.queue[0];
             let (blocks, room) = (need.blocks(), need.room(cx, sequencer, write));
-            if room != Room::Plenty {
+            if room != Room::Plenty && !stream.zeroings.contains(&write.number) {
                 need.note_shortage(cx, write, room);
             }
             let room = if stream.has_void_copy(cx, fences) { Room::Full } else { room };

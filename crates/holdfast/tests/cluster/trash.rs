@@ -115,7 +115,7 @@ fn an_unaligned_trim_on_full_drives_purges_nothing() -> Result<()> {
     save(&mut connect(&cluster.volume("old", "--size 4M --project acme")?)?, &noise(2, MIB))?;
     let (mut hog, mut at) = (connect(&cluster.volume("hog", "--size 1G")?)?, 0);
     for bytes in [MIB, 4096, 4096, 4096] {
-        while hog.write(at, &noise(3, bytes), true).is_ok() {
+        while hog.write(at, noise(3, bytes)).is_ok() {
             at += bytes as u64;
         }
         std::thread::sleep(std::time::Duration::from_secs(1));
@@ -123,7 +123,7 @@ fn an_unaligned_trim_on_full_drives_purges_nothing() -> Result<()> {
     cluster.run("volume delete old --force")?;
     for turn in 0..40 {
         // It may well be refused.
-        drop(disk.trim(turn * 16384 + 3584, 4096));
+        drop(disk.call(holdfast_nbd::Command::trim(turn * 16384 + 3584, 4096, false)));
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
     cluster.run("volume undelete old")?;

@@ -96,7 +96,19 @@ impl Client {
         };
         let before =
             may_migrate.then(|| self.watch(self.show(name)?, SETTLE, is_plain)).transpose()?;
-        let asked = self.ask_attach(name, &how)?;
+        let asked = match self.ask_attach(name, &how) {
+            // Settling the last migration is a change too. A new look shows whether the guest is where it was said to be.
+            Err(error) if error.kind == ErrorKind::Outdated && how.from.is_some() => {
+                let (looking, now) = (self.as_of_now()?, self.show(name)?);
+                if now.attachments.first().map(|it| &it.id) != how.from.as_ref()
+                    || is_migrating(&now)
+                {
+                    return Err(error);
+                }
+                looking.ask_attach(name, &how)?
+            }
+            asked => asked?,
+        };
         let gateway = how.gateway.or(asked.gateway.clone()).unwrap_or_default();
         // A named successor would stay for ever, and keep the holder from admitting its own guest.
         let is_new = |it: &&AttachmentInfo| {

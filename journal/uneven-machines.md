@@ -38,6 +38,10 @@ In the runs with faults, one machine each time was put on probation. The probe a
 `simulate_uneven` gives each machine a speed, and stops its network now and then for up to 100 ms. That changes no group while the slowest can carry its load. Once it cannot, it is left out:
 104 changes for 36 groups, with one copy let back. With 24 servers the counts were the same with and without the fix, so the simulator does not repeat the late convictions.
 
+**That result belongs to one draw of the stops.** They came from the dice that the whole simulation shares, so fixes elsewhere drew others. Two stops of 100 ms then came in a row, a copy was dropped for 0.4 s, and the test failed.
+Release 2 does the same: with seeds 2 to 7, both builds made 14, 0, 0, 7, 13 and 0 changes. Each first change came about 90 ms into a stop of 100 ms, as the budget of 150 ms for a silent server demands.
+The test now has a table of the stops that it drew on release 2. Its assertions are the same. Seed 1 fails on both builds before any load, since the story attaches a volume before its gateway has started.
+
 ## What is left
 
 - A machine on the edge can pass its probation and be convicted again. One was, a second later, which cost 730 changes. The same threshold begins a probation and prolongs it.

@@ -29,6 +29,20 @@ fn with_ballast(spec: Spec) -> Result<(Cluster, Load, Vec<u8>)> {
 }
 
 #[test]
+fn a_local_server_is_not_blamed_for_a_silent_etcd() -> Result<()> {
+    let cluster = Cluster::up(Spec { racks: 4, ..spec() })?;
+    cluster.run("drain --server server4")?;
+    cluster.run("remove --server server4 --timeout 170s")?;
+    let etcd = [cluster.process("etcd1")?, cluster.process("etcd2")?, cluster.process("etcd3")?];
+    cluster.freeze_at_once(&etcd)?;
+    let mut removal = cluster.command("local remove server4").spawn()?;
+    sleep(Duration::from_secs(8));
+    cluster.thaw_at_once(&etcd)?;
+    ensure!(removal.wait()?.success(), "the removal failed");
+    cluster.finish()
+}
+
+#[test]
 fn every_server_is_replaced_by_a_new_one() -> Result<()> {
     let (mut cluster, mut load, data) = with_ballast(spec())?;
     refused(&mut cluster.command("drain --rack rack1"), "only 2 racks")?;

@@ -5,6 +5,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_manager::plain_name;
@@ -58,10 +59,10 @@ impl LocalCluster {
 
     pub fn remove_server(&mut self, name: &str) -> Result<()> {
         let drives = self.drives(&self.layout.members[self.layout.server_named(name)?]);
-        let status = Client::new(&self.file).status(true)?;
+        let status = Client::new(&self.file).wait_for_current_map(Duration::from_secs(30))?;
         let is_unused = status.drives.iter().all(|it| it.server != name || it.groups == 0);
         ensure!(
-            status.map_current && is_unused,
+            is_unused,
             "{name} may still hold copies; run `holdfast remove --server {name}` first"
         );
         self.stop(&[name.to_owned()])?;

@@ -15,6 +15,12 @@ use crate::api::bodies::Balancer;
 use crate::entropy;
 
 impl Client {
+    pub fn wait_for_current_map(&self, timeout: Duration) -> Result<Status, Error> {
+        let status = self.watch_status(timeout, |_| {}, |it| it.map_current)?;
+        let why = "no manager has the current map; see `holdfast status`";
+        if status.map_current { Ok(status) } else { Err(ErrorKind::Unavailable.because(why)) }
+    }
+
     /// Each of these five gives the place as the cluster names it, which the waits need.
     pub fn drain(&self, place: &Place) -> Result<Place, Error> {
         self.change(&Call::post(path(place, "drain"), &()))

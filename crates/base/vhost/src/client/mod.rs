@@ -15,7 +15,9 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::RecvFlags;
-use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight, VhostUserVirtioFeatures};
+use vhost::vhost_user::message::{
+    VhostUserHeaderFlag, VhostUserInflight, VhostUserProtocolFeatures, VhostUserVirtioFeatures,
+};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -87,11 +89,15 @@ impl Client {
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
         frontend.set_owner()?;
         frontend.set_features(self.features)?;
-        let (layout, file) = match &mut self.memo {
-            Some(memo) => memo,
-            none => none.insert(frontend.get_inflight_fd(&VhostUserInflight::new(0, 0, 1, SLOTS))?),
-        };
-        frontend.set_inflight_fd(layout, file.as_raw_fd())?;
+        if protocol.contains(VhostUserProtocolFeatures::INFLIGHT_SHMFD) {
+            let (layout, file) = match &mut self.memo {
+                Some(memo) => memo,
+                none => {
+                    none.insert(frontend.get_inflight_fd(&VhostUserInflight::new(0, 0, 1, SLOTS))?)
+                }
+            };
+            frontend.set_inflight_fd(layout, file.as_raw_fd())?;
+        }
         frontend.set_mem_table(&[VhostUserMemoryRegionInfo {
             guest_phys_addr: 0,
             memory_size: MEMORY_BYTES,

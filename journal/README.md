@@ -170,6 +170,15 @@ Those commands are now in `holdfast-lab`.
 - [On 6, 24 and 95 machines, before release 1](release-1-scale.md)
 - [A fleet that is short of processor time](a-fleet-short-of-time.md)
 
+## Rules that end kinds of bug
+
+- [Checks that failed by chance](chance-failures.md)
+- [Marking a group's progress](marking-a-groups-progress.md)
+- [Not believing a store](not-believing-a-store.md)
+- [Opening release 3](opening-release-3.md)
+- [Sealing the last write](sealing-the-last-write.md)
+- [The managers know that a volume is being filled](unfinished-volumes.md)
+
 ## Bugs
 
 Each says how the bug showed, what caused it, how it was fixed and what that cost. [The known issues](../README.md#known-issues) list those that are open.
@@ -413,3 +422,120 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [The last saved write rots on two copies, and the third is late](bug-last-write-rots-on-two.md)
 - [A doubt outlasts a replaced drive, and the simulator blamed the doubt](bug-doubt-outlasts-a-replaced-drive.md)
 - [A failover waited 250 ms for a standby that had just been named](bug-overtaken-routes-stall-a-failover.md)
+- [An interrupted purge took later writes and snapshots](bug-abandoned-purge-takes-a-new-snapshot.md)
+- [`accept-loss` did not name what was in the trash](bug-accept-loss-omits-the-trash.md)
+- [`adopt --newest` wrote beneath a running server](bug-adopt-writes-under-a-running-server.md)
+- [The advice for a volume that Cinder calls busy did not work](bug-advised-detach-is-refused.md)
+- [A backup deleted the last one's snapshot under its reader](bug-backup-deletes-a-snapshot-under-its-reader.md)
+- [A backup succeeded with parts beneath its mount point](bug-backup-lands-beneath-its-mount.md)
+- [A backup that met a lost block was resumed for ever](bug-backup-of-a-lost-block-is-resumed-for-ever.md)
+- [A backup panicked when its gateway was reloaded](bug-backup-panics-when-its-gateway-restarts.md)
+- [Backups passed to a later project of the name](bug-backups-pass-to-a-later-project.md)
+- [One bad edit would have crashed every manager](bug-bad-edit-crashes-every-manager.md)
+- [`bench` overwrote a volume's data without `--force`](bug-bench-overwrites-data-unforced.md)
+- [A delete went ahead after its cancel had succeeded](bug-cancelled-delete-purges-anyway.md)
+- [A cancelled flattening erased the last good copy](bug-cancelled-flattening-erases-the-last-copy.md)
+- [A lost reply left a catalog without its copy](bug-catalog-lacks-its-copy.md)
+- [An import missed a changing source](bug-changing-source-is-imported.md)
+- [`drive check` passed damage that it had mended in memory](bug-check-passes-what-it-mends.md)
+- [Clients guessed whether a holder had saved its writes, or had clients](bug-clients-guess-at-a-holders-end.md)
+- [Closing a drive froze the figures of space](bug-closed-drive-freezes-the-space-figures.md)
+- [A command that "has done nothing" rolled back for good](bug-command-that-did-nothing-purges.md)
+- [Compaction made a wrong read last](bug-compaction-copies-unchecked.md)
+- [A copy through `--via` could not be repeated](bug-copy-by-via-never-resumes.md)
+- [Cinder's delete erased an operator's snapshot whose name began `upload-`](bug-delete-erases-an-operators-upload-snapshot.md)
+- [Cinder purged a running guest's disk while its gateway restarted](bug-delete-purges-under-a-running-guest.md)
+- [A snapshot's delete succeeded, and deleted nothing](bug-deleted-snapshot-is-still-there.md)
+- [A deposed guest's writes reached the disk after the command had succeeded](bug-deposed-guest-writes-after-a-forced-detach.md)
+- [A displaced TCP client repeated its write over a flushed one](bug-displaced-tcp-client-writes-again.md)
+- [SIGHUP ended a gateway that was still starting](bug-early-sighup-ends-a-gateway.md)
+- [An evacuation gave a guest a half-overwritten volume](bug-evacuation-frees-a-mixture.md)
+- [A rebuild undid an evacuation that had given no warning](bug-evacuation-is-undone-without-a-warning.md)
+- [An evacuation missed an attach that waited to be saved](bug-evacuation-misses-a-pending-attach.md)
+- [An export took a snapshot from a guest](bug-export-ends-a-guests-snapshot.md)
+- [An export failed when its gateway was reloaded](bug-export-fails-at-a-reload.md)
+- [An export succeeded with an empty image](bug-export-loses-its-tables.md)
+- [An export took a volume from its host](bug-export-takes-a-volume.md)
+- [Failed backups used up the snapshots](bug-failed-backups-pile-up-snapshots.md)
+- [Deleting a failed `cinder manage` purged the volume](bug-failed-manage-purges-the-volume.md)
+- [A job that was done was called cancelled](bug-finished-job-is-called-cancelled.md)
+- [A flattened clone was detached after `volume uri`](bug-flattened-clone-loses-its-uri.md)
+- [The flattening of a deleted clone could not be cancelled](bug-flattening-in-the-trash-cannot-be-cancelled.md)
+- [A forced attach on the holder's gateway fenced nobody](bug-forced-attach-fences-nobody.md)
+- [Forced deletes and rollbacks failed early in an upgrade](bug-forced-delete-fails-during-an-upgrade.md)
+- [`drive format --size` destroyed the file beside it](bug-format-truncates-a-neighbour.md)
+- [A new cluster shut out a gateway of release 2 that was already running](bug-founding-shuts-out-a-running-old-gateway.md)
+- [A full folder could not be pruned](bug-full-store-cannot-be-pruned.md)
+- [The test guest's shell ran only the end of a command](bug-guest-shell-runs-half-a-command.md)
+- [A tenant that wrote nothing lost its trash](bug-idle-tenant-loses-its-trash.md)
+- [A streamed import resumed the wrong volumes](bug-import-resumes-the-wrong-volume.md)
+- [A joint snapshot succeeded without its partner](bug-joint-snapshot-succeeds-without-its-partner.md)
+- [The guide lost the remedy for a retype that was killed](bug-killed-retype-keeps-the-source.md)
+- [A late delete erased later writes](bug-late-delete-erases-later-writes.md)
+- [A late forced detach undid an attach that had found nothing to change](bug-late-forced-detach-undoes-an-attach.md)
+- [A late purge erased later writes to a volume that had stayed attached](bug-late-purge-of-an-attached-volume.md)
+- [A late rollback undid a later one](bug-late-rollback-undoes-a-later-one.md)
+- [`local remove` blamed a server when etcd was slow](bug-local-remove-blames-a-silent-etcd.md)
+- [A gateway's restart during a migration undid a guest's reads](bug-lost-dirty-log.md)
+- [A manager noticed etcd's return 25 s late, and then named no waiting guest](bug-manager-is-slow-to-notice-etcd.md)
+- [Without a witness, a merge did not wait for the absent copy](bug-merge-forfeits-the-absent-copy.md)
+- [A migrated guest read another snapshot of the same name](bug-migrated-guest-reads-a-namesake-snapshot.md)
+- [A move's source was erased unverified](bug-move-erases-its-source-unverified.md)
+- [A disk that moved in from another back end got another serial](bug-moved-disk-gets-another-serial.md)
+- [One new backup locked release 2 out](bug-new-backups-lock-release-2-out.md)
+- [Another project's purges held off the purge for room](bug-others-purges-hold-off-the-purge-for-room.md)
+- [Overlapping rotations revoked the new credential](bug-overlapping-rotations-revoke-the-new-credential.md)
+- [An overwrite could not pass a lost block](bug-overwrite-stops-at-a-lost-block.md)
+- [A piped VHD, VHDX, VDI or QED file passed for a raw disk](bug-packed-image-in-a-pipe.md)
+- [A guest that was saved while paused, after its gateway's restart, could not be loaded](bug-paused-guest-cannot-be-loaded.md)
+- [A guest that grew while paused, and then migrated, never saw its new size](bug-paused-guest-misses-growth.md)
+- [A backup through a pipe deleted an operator's snapshot](bug-piped-backup-deletes-a-users-snapshot.md)
+- [A volume was overwritten after `volume protect`](bug-protection-does-not-stop-an-overwrite.md)
+- [A prune that was shown an empty store deleted every backup](bug-prune-believes-an-empty-listing.md)
+- [`pull-test check` stopped at a garbled receipt](bug-pull-test-stops-at-a-garbled-receipt.md)
+- [A purge for room took more than it needed](bug-purge-for-room-overshoots-on-old-data.md)
+- [A qcow2 file that had lost a table was imported](bug-qcow2-with-a-lost-table.md)
+- [A quota starved a project's schedules](bug-quota-starves-the-schedules.md)
+- [Over vhost-user, a read overtook a write that waited for space](bug-read-overtakes-a-write-that-waits.md)
+- [A dead drive emptied the trash of a half-empty cluster](bug-rebuild-empties-the-trash.md)
+- [A rebuilt map had part of a joint snapshot](bug-rebuild-keeps-half-a-joint-snapshot.md)
+- [A refused extension raised the volume's limits](bug-refused-extension-raises-the-limits.md)
+- [An overwrite that wrote nothing kept the volume](bug-refused-pipe-holds-the-volume.md)
+- [A refused rollback had already deposed the guest](bug-refused-rollback-deposes-the-guest.md)
+- [A place that looked remote became a local folder](bug-remote-place-becomes-a-local-folder.md)
+- [Removals, moves and merges each had their own idea of which drives hold blocks](bug-remove-erases-a-former-witness.md)
+- [A repeated backup turned a lost block into zeros](bug-repeated-backup-zeroes-a-lost-block.md)
+- [A read that was sent again saw a later write](bug-resent-read-sees-a-later-write.md)
+- [A resize during a migration left the guest with its old size](bug-resize-during-a-migration.md)
+- [A resize passed a project's first quota](bug-resize-passes-a-first-quota.md)
+- [A restore resumed over lost blocks](bug-restore-resumes-over-a-loss.md)
+- [A restored guest took another guest's disk](bug-restored-guest-takes-a-namesake.md)
+- [A repeated restore deleted its own or a running one's volume](bug-restores-delete-each-other.md)
+- [A resumed backup had a hole, and verified](bug-resumed-backup-has-a-hole.md)
+- [A stolen authority kept its connections and tokens](bug-revoked-authority-keeps-its-connections.md)
+- [A rotation revoked the new credential](bug-rotation-revokes-the-new-credential.md)
+- [A schedule went on building on a chain that lacked a file](bug-schedule-builds-on-a-broken-chain.md)
+- [A schedule pruned another volume's backups](bug-schedule-prunes-another-volumes-backups.md)
+- [Schedules replaced good copies with a half-overwritten volume](bug-schedules-copy-a-mixture.md)
+- [A scrub passed pages and superblocks that it had not read](bug-scrub-leaves-damaged-pages.md)
+- [A second guest shared the disk, over TCP or beside a container](bug-second-guest-over-tcp.md)
+- [A second retype left a copy of the volume behind](bug-second-migration-leaves-the-data-behind.md)
+- [Deleting a spare record erased a snapshot that Cinder had taken over twice](bug-snapshot-adopted-twice-is-erased.md)
+- [A snapshot held writes beyond its end](bug-snapshot-holds-writes-beyond-its-end.md)
+- [`/dev/stdin` was another file to qemu-img](bug-stdin-is-another-file.md)
+- [A stopped QEMU's old write landed on a flushed one](bug-stopped-qemu-writes.md)
+- [A stopped source deposed its migrated guest](bug-stopped-source-keeps-the-volume.md)
+- [A store could splice an encrypted backup](bug-store-splices-an-encrypted-backup.md)
+- [The guide's restore of one project took another's volume](bug-tenant-restore-takes-anothers-volume.md)
+- [One token made two volumes](bug-token-creates-a-second-volume.md)
+- [An empty clone shielded the oldest trash, and newer trash went](bug-trashed-clone-shields-the-oldest-trash.md)
+- [Two disks got one serial number](bug-two-disks-get-one-serial.md)
+- [An unaligned trim purged the trash](bug-unaligned-trim-purges-the-trash.md)
+- [An unfinished volume could be renamed, and protection had gaps](bug-unfinished-volume-is-renamed.md)
+- [Three bugs that the mark of unfinished volumes brought](bug-unfinished-volumes-beside-release-2.md)
+- [An unreadable catalog was passed over](bug-unreadable-catalog-gives-an-older-backup.md)
+- [A destination that never ran overwrote a flushed write](bug-unstarted-destination-writes.md)
+- [The upgrade forgot a guest that release 1 had barred](bug-upgrade-forgets-a-barred-guest.md)
+- [Our vhost-user client could not open QEMU's storage daemon](bug-vhost-client-demands-an-in-flight-region.md)
+- [A wrong clock pruned every old backup](bug-wrong-clock-prunes-every-old-backup.md)
+- [A restarted manager's wrong date purged the trash](bug-wrong-date-purges-the-trash.md)

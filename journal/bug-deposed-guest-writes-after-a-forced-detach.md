@@ -9,3 +9,5 @@ Volumes and gateways now show `fencing`. A forced detach, a forced release and a
 **What is left.** They must succeed while no group serves, so after that they only say that the old host may still write. To refuse those writes, a server would need a manager's word after every pause.
 
 The test is `answers::a_volume_is_fencing_until_its_groups_have_shut_its_deposed_guest_out`.
+
+With that wait the finder's script said kept in three runs. The wait probably only outlasts it, so the bug stays listed.

@@ -12,4 +12,4 @@ The new test found a second cause. While one manager's purge of a snapshot waite
 
 **The cost.** Those figures are looser.
 
-**The test** is `trash::an_entry_that_may_free_enough_is_purged_alone`. The first script stops writing at 92%, where nothing is purged any more.
+**The test** is `trash::an_entry_that_may_free_enough_is_purged_alone`. The finder's script said broken until the second cause was fixed, and then kept.

@@ -98,3 +98,5 @@ With that fix the four seeds of the first row pass, and the other four fail as b
 
 We built no fix for the other two. A rest after the first drop would keep every group on two copies for 3.6 s after any hiccup, and would not ensure a conviction, since a link that has emptied gives little evidence.
 And the record cannot tell a copy that was called back two configs ago from one that returned and was then convicted, so holding both would make guests wait longer for real limpers.
+
+Release 3's fixes dealt the seeds anew, and the suite's `strained` seed 46 now shows the second row: the copy is dropped, counted, and dropped again for being late. It is an expected failure, and the next seed of that plot, 58, has its place.

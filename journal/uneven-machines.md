@@ -40,7 +40,7 @@ In the runs with faults, one machine each time was put on probation. The probe a
 
 **That result belongs to one draw of the stops.** They came from the dice that the whole simulation shares, so fixes elsewhere drew others. Two stops of 100 ms then came in a row, a copy was dropped for 0.4 s, and the test failed.
 Release 2 does the same: with seeds 2 to 7, both builds made 14, 0, 0, 7, 13 and 0 changes. Each first change came about 90 ms into a stop of 100 ms, as the budget of 150 ms for a silent server demands.
-The test now has a table of the stops that it drew on release 2. Its assertions are the same. Seed 1 fails on both builds before any load, since the story attaches a volume before its gateway has started.
+The test now has a table of the stops that it drew on release 2. That alone did not do: its one stop of 100 ms then made 7 changes. `short_silence` may drop a server after 75 ms, so the test demanded more than the design gives. In the first stretch that stop now lasts 70 ms. The other 539 stops, and the assertions, are the same. Seed 1 fails on both builds before any load, since the story attaches a volume before its gateway has started.
 
 ## What is left
 

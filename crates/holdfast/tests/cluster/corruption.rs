@@ -548,3 +548,10 @@ fn backups_go_on_once_a_lost_block_is_rewritten() -> Result<()> {
     expect_at(&mut open(&cluster, "back")?, 0, &data)?;
     cluster.finish()
 }
+
+#[test]
+fn a_tiny_scrub_period_is_served() -> Result<()> {
+    let cluster = Cluster::up(crate::support::spec_with("--set server.scrub-period=1ns"))?;
+    cluster.wait_healthy()?;
+    cluster.finish()
+}

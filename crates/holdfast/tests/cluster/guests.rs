@@ -101,7 +101,7 @@ fn start_domain(cluster: &Cluster, root: &Path, domain: &str) -> Result<Cleanup>
     let stop = Cleanup::new(r#"kill -KILL "$(cat "$1/run/qemu/guest.pid")""#, [root])?;
     let start = r#"
         if [ "$(id -u)" = 0 ]; then
-            chown -R nobody "$1" "$2"/gateway1/system.*
+            chown -R nobody "$1" "$2"/gateway1/*.sock "$2"/gateway1/*.vblk
             chmod o+x "$2" "$2/gateway1"
             as="setpriv --reuid nobody --regid nogroup --clear-groups --reset-env"
         fi

@@ -276,7 +276,8 @@ impl Domain {
         let has_ended =
             |(count, said): &(_, String)| *count > before + 1 || said.contains("failed");
         let (_, said) =
-            eventually("the guest to check its disk", || Ok(Some(checks()?).filter(has_ended)))?;
+            eventually("the guest to check its disk", || Ok(Some(checks()?).filter(has_ended)))
+                .map_err(|error| error.context(format!("its console says: {:?}", checks())))?;
         ensure!(!said.contains("failed"), "the guest says: {said}");
         Ok(())
     }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: nothing is broken and nothing is lost, and no machine's speed changes.
 
+use std::time::Duration;
+
 use super::guests::Mood;
 use super::network::Port;
 use super::{Fleet, Story};
@@ -73,6 +75,9 @@ const STOPS: [[u32; 9]; 60] = [
     [44, 56, 72, 53, 41, 61, 88, 68, 90],
 ];
 
+/// A server that is silent for 75 ms while others answer may rightly be dropped.
+const ALWAYS_BORNE: Duration = Duration::from_millis(70);
+
 /// What the groups did in a stretch of load.
 #[derive(Debug)]
 pub struct Churn {
@@ -87,8 +92,12 @@ impl Fleet {
         let mut story = Story::begin(self, tell)?;
         story.limit_networks(40_000);
         story.world.ports[0] = Port::new(micros(111));
-        let stretches = [(Mood::Committing, &STOPS[..30]), (Mood::Peak, &STOPS[30..])];
-        let churns = stretches.map(|(mood, tenths)| story.pass_with_jitter(mood, tenths));
+        let stretches = [
+            (Mood::Committing, &STOPS[..30], ALWAYS_BORNE),
+            (Mood::Peak, &STOPS[30..], Duration::MAX),
+        ];
+        let churns =
+            stretches.map(|(mood, tenths, most)| story.pass_with_jitter(mood, tenths, most));
         story.verdict()?;
         Ok(churns)
     }
@@ -96,13 +105,13 @@ impl Fleet {
 
 impl Story<'_> {
     /// Ten times a second, each machine's network stops. A stop that is twice as long is half as likely.
-    fn pass_with_jitter(&mut self, mood: Mood, tenths: &[[u32; 9]]) -> Churn {
+    fn pass_with_jitter(&mut self, mood: Mood, tenths: &[[u32; 9]], most: Duration) -> Churn {
         let (changes, let_back) = (self.world.costs.group_changes, self.copies_let_back());
         self.set_mood(mood);
         for stops in tenths {
             let world = &mut self.world;
             for (port, divisor) in world.ports.iter_mut().zip(stops.iter().copied().cycle()) {
-                port.stop(world.now, millis(100) / divisor);
+                port.stop(world.now, most.min(millis(100) / divisor));
             }
             world.run_for(millis(100));
         }

@@ -217,7 +217,10 @@ pub fn export<'a>(
             it.shared_exports.retain(|&id| it.exports.iter().any(|it| it.1 == id));
             it.shared_exports.push(id);
         });
-        return Ok(Step::Edit(layers::save(map, shared)));
+        // No new export shows that the snapshot is wanted, so this must stop earlier deletes.
+        let bar =
+            super::bars::Bar::Snapshot(volume.snapshot_number(snapshot)).raise(map, map.revision);
+        return Ok(Step::Edit(bar.into_iter().fold(layers::save(map, shared), Edit::and)));
     }
     if volume.history.exports().count() >= MOST_EXPORTS {
         return Err(ErrorKind::Conflict.because(format!(

@@ -175,6 +175,7 @@ Those commands are now in `holdfast-lab`.
 - [Checks that failed by chance](chance-failures.md)
 - [Marking a group's progress](marking-a-groups-progress.md)
 - [Not believing a store](not-believing-a-store.md)
+- [Tests that release 3's fixes changed](changed-tests.md)
 - [Opening release 3](opening-release-3.md)
 - [Sealing the last write](sealing-the-last-write.md)
 - [The managers know that a volume is being filled](unfinished-volumes.md)

@@ -244,6 +244,14 @@ impl Release {
 
         let data = noise(1, MIB);
         for name in self.manifest.disks.keys().filter(|name| !name.contains('@')) {
+            let shown = json(&self.cluster, &format!("volume show {name}"))?;
+            if shown["has_remote_clients"] == true {
+                // Its client over TCP never said goodbye, and could yet repeat a write.
+                let is_refused = save(&mut self.open(name)?, &data).is_err();
+                ensure!(is_refused, "{name} is written beside its client over TCP");
+                let id = shown["attachments"][0]["id"].as_str().context("it is attached")?;
+                self.cluster.run(&format!("volume release {id}"))?;
+            }
             let mut disk = self.open(name)?;
             save(&mut disk, &data).and_then(|()| expect_at(&mut disk, 0, &data))?;
         }

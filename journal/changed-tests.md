@@ -1,0 +1,29 @@
+# Tests that release 3's fixes changed
+
+Separate model runs read the changes to existing tests. Most were as strict, or followed a rule that had changed. They judged these weaker, and these are still to be mended.
+
+| Test | What it can now miss | The mend |
+|---|---|---|
+| The simulator's releases | Only even seeds mix two releases. | Add as many even seeds. |
+| The simulator's `grow_volume` | A resize that is refused as migrating when nothing migrates | Check that a migration exists. |
+| The simulator's `remove` | Any loss of the map excuses a refusal. | Count only losses after the place was found empty. |
+| Migrations over vhost-user, in the lab and under libvirt | They wait for QEMU's redial, and no cluster test has a running guest's migration end first. | Run the moment `Ending` in the suite. |
+| `a_destination_that_has_redialled` | A redial before the migration | Run both orders. |
+| `status_names_a_merge_that_waits` | A merge that waits for a damaged block | Give that its own test. |
+| The manager's tests of erasure | A move back to a drive that was let go | Restore that case. |
+| `an_image_that_is_cut_or_changes_is_refused` | A second attach after a forced detach | Attach with a filler's name. |
+| `drives-change-racks` | Writes that degrade the cluster need only two racks. | Search again once it is healthy. |
+| The tests of TCP clients | A successor that never gets past a silently dead connection | Demand that again. |
+| [The fleet's jitter](uneven-machines.md) | Other draws of the stops | Draw more, below the threshold. |
+
+Three later changes have had no second reader.
+
+- The fleet's jitter has one stop cut from 100 to 70 ms.
+- `strained` seed 46 [became an expected failure](bug-thin-link-is-waited-for.md).
+- In `releases::`, the volume that a TCP client left without a goodbye must now refuse a local write, and is released before it is written.
+
+## One hang
+
+`libvirt_migrates_a_guest_with_no_word_to_holdfast` failed once, at a load of about 200 on 32 cores. The guest's first write moved the volume, and its console then showed no two more checks in 180 s.
+The gateways logged nothing amiss, and the console was not kept. Six further runs of that build passed. We do not know whether Holdfast held a request or the emulated guest hung.
+Writes had just been made to wait for their client's overlapping reads, so suspect that first. The test now prints the console.

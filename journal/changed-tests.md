@@ -27,3 +27,11 @@ Three later changes have had no second reader.
 `libvirt_migrates_a_guest_with_no_word_to_holdfast` failed once, at a load of about 200 on 32 cores. The guest's first write moved the volume, and its console then showed no two more checks in 180 s.
 The gateways logged nothing amiss, and the console was not kept. Six further runs of that build passed. We do not know whether Holdfast held a request or the emulated guest hung.
 Writes had just been made to wait for their client's overlapping reads, so suspect that first. The test now prints the console.
+
+## Planted bugs that the fixes hid
+
+| Bug | Why it was missed | Now |
+|---|---|---|
+| `held-back-piece-overtaken`, `write-overtakes-read` | The lane now orders one client's reads and writes itself. | New tests use two clients. |
+| `flatten-zeroes-lost-blocks` | The seeds were dealt anew. | A directed cluster test catches it. |
+| `purge-for-room-trusts-the-layers` | With too low a figure, the second entry was still not purged. We guess that two purges in one project now conflict on its tally, and have not checked. | It takes a snapshot to free nothing. |

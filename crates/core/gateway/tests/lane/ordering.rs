@@ -28,6 +28,19 @@ fn a_read_never_sees_a_write_that_could_still_vanish() {
 }
 
 #[test]
+fn a_write_waits_for_an_earlier_read_of_another_client() {
+    let (mut rig, other) = (Rig::new(), holdfast_gateway::ClientId(77));
+    rig.open(other, VOLUME, holdfast_gateway::Origin::Local(GUEST));
+    assert_eq!(rig.ask(write(1, 2)), DONE);
+    rig.groups[0].frozen = true;
+    rig.begin(read(0));
+    rig.submit_as(other, write(0, 1));
+    rig.submit_as(other, write(2, 4));
+    rig.collect();
+    assert_eq!(rig.groups[0].inbox.len(), 2, "the read, and the write that may pass");
+}
+
+#[test]
 fn a_write_waits_for_an_earlier_read_but_not_for_an_earlier_write_to_be_durable() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(1, 2)), DONE);

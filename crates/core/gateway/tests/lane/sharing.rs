@@ -125,6 +125,19 @@ fn held_back_writes_keep_their_place_before_reads_and_snapshots() {
 
 /// The lane's own rule lets a write start over an earlier read, and leaves their order to the pieces.
 #[test]
+fn a_write_does_not_pass_a_held_back_read_of_another_client() {
+    let (mut rig, other) = (crowded(), holdfast_gateway::ClientId(77));
+    rig.open(other, VOLUME, holdfast_gateway::Origin::Local(GUEST));
+    let scan = rig.submit_as(CLIENT, Request::Read { offset: 0, length: (FAR * BLOCK) as u32 });
+    let later = rig.submit_as(other, write(FAR - 1, 1));
+    rig.collect();
+    assert_eq!(rig.groups[0].inbox.len(), 1, "one piece of the scan");
+    let zeros = Some(Ok(Answer::Data(vec![0; (FAR * BLOCK) as usize].into())));
+    assert!(rig.answer(scan) == zeros);
+    assert_eq!(rig.answer(later), DONE);
+}
+
+#[test]
 fn a_write_does_not_pass_a_held_back_read_of_its_block() {
     let mut rig = crowded();
     let scan = rig.submit_as(CLIENT, Request::Read { offset: 0, length: (FAR * BLOCK) as u32 });

@@ -34,4 +34,4 @@ Writes had just been made to wait for their client's overlapping reads, so suspe
 |---|---|---|
 | `held-back-piece-overtaken`, `write-overtakes-read` | The lane now orders one client's reads and writes itself. | New tests use two clients. |
 | `flatten-zeroes-lost-blocks` | The seeds were dealt anew. | A directed cluster test catches it. |
-| `purge-for-room-trusts-the-layers` | With too low a figure, the second entry was still not purged. We guess that two purges in one project now conflict on its tally, and have not checked. | It takes a snapshot to free nothing. |
+| `purge-for-room-trusts-the-layers` | Managers now believe only a group's primary about its space, so the test's figures never arrived. | Every server sends them, and the bug takes a snapshot to free nothing. |

@@ -207,8 +207,11 @@ fn run_short<const N: usize>(
     }));
     let usage =
         world.groups().into_iter().map(|it| GroupUsage { group: it.id, layers: layers.clone() });
-    let (from, usage) = (Endpoint::Shard(world.servers[0].id), ToManager::Usage(usage.collect()));
-    (0..3).for_each(|manager| world.tell(manager, from, usage.clone()));
+    let usage = ToManager::Usage(usage.collect());
+    // Each is believed only about the groups that it leads.
+    for from in Vec::from_iter(world.servers.iter().map(|it| Endpoint::Shard(it.id))) {
+        (0..3).for_each(|manager| world.tell(manager, from, usage.clone()));
+    }
     for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
         let held_up = db.groups.iter().map(|&group| (group, db.id)).collect();
         bay.shortage = Shortage { is_out_of_room: true, held_up };

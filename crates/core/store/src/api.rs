@@ -192,8 +192,8 @@ pub enum Failure {
     )]
     Unreadable { blocks: [u64; 2] },
     #[error(
-        "reads fail even at blocks that are sound, so the journal cannot be replayed and the drive \
-         is offline. Check the kernel log, then restart its server or replace it"
+        "reads fail all over the drive, so it cannot be opened. A server keeps trying. \
+         Check the kernel log, and replace the drive if the errors go on"
     )]
     ErraticReads,
     #[error(

@@ -3,7 +3,6 @@
 //! Invariant: nothing is written until the outcome is known to be good, and what is then written
 //! changes no outcome until it is durable, so recovery can be cut at any point and run again.
 
-mod control;
 mod dropped;
 mod identify;
 mod pages;
@@ -13,7 +12,6 @@ mod tails;
 
 use std::collections::VecDeque;
 
-use control::Controls;
 pub use dropped::Dropped;
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request, SyncMethod};
@@ -31,12 +29,14 @@ use crate::journal::{Fillers, Journal};
 use crate::reader::Reader;
 use crate::store::State;
 use crate::tree::Pager;
-use crate::{Label, OpenError, OpenOptions, Store};
+use crate::{Failure, Label, OpenError, OpenOptions, PROBE_ADDRESSES, Store};
 
 /// Reading a few unwanted blocks is cheaper than another request.
 const READ_THROUGH_BLOCKS: u64 = 16;
 /// Sets of blocks in flight, so that the drive and the processor work at the same time.
 const READS_AHEAD: usize = 3;
+/// A recovery has no clock to wait by. So it gives up, when this many controls of one read have failed.
+const MOST_FAILED_CONTROLS: u32 = 8;
 
 /// What a stage needs next.
 enum Need<T> {
@@ -88,7 +88,6 @@ pub struct Recovery {
     /// The copy of that superblock which needs repair.
     ruined: Option<End>,
     damaged_superblocks: u64,
-    controls: Controls,
     /// Sets of blocks that the stage has asked for, oldest first, and the number of the first.
     reads: VecDeque<Option<Fetched>>,
     first_read: u64,
@@ -99,7 +98,8 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn new(blocks: u64, options: OpenOptions) -> Self {
-        let mut io = Io::default();
+        let mut io = Io::new(blocks, SyncMethod::default());
+        io.rereads.add_control(PROBE_ADDRESSES.end - 1);
         io.barrier();
         Self {
             blocks,
@@ -110,7 +110,6 @@ impl Recovery {
             doubt: None,
             ruined: None,
             damaged_superblocks: 0,
-            controls: Controls::default(),
             reads: VecDeque::new(),
             first_read: 0,
             label: None,
@@ -123,25 +122,24 @@ impl Recovery {
     }
 
     pub fn handle_completion(&mut self, completion: Completion) {
+        let tag = completion.tag;
         match self.io.finish(completion) {
-            Ok(finished) if finished.purpose == Purpose::ReadForRecovery => {
-                if finished.buffer.is_empty() {
-                    self.controls.read_failed(&mut self.io);
-                }
+            Ok(Some(finished)) if finished.purpose == Purpose::ReadForRecovery => {
                 if let Some((read, fetched)) =
                     self.fetcher.finish(&mut self.io, &self.key, finished)
                 {
                     self.reads[(read - self.first_read) as usize] = Some(fetched);
                 }
             }
-            Ok(finished) if finished.purpose == Purpose::ReadAsControl => {
-                self.controls.finish(&finished);
+            Ok(None) if self.io.rereads.failed_controls(tag) == MOST_FAILED_CONTROLS => {
+                self.io.give_up(tag);
+                self.stage = Stage::Done(Box::new(Err(Failure::ErraticReads.into())));
             }
+            Ok(None) => self.io.repeat_reads(None),
             Ok(_) => {}
             Err(failure) => self.stage = Stage::Done(Box::new(Err(failure.into()))),
         }
         while self.reads.front().map_or(self.io.is_idle(), Option::is_some)
-            && !self.controls.are_in_flight()
             && !matches!(self.stage, Stage::Done(_) | Stage::Taken)
         {
             let stage = std::mem::replace(&mut self.stage, Stage::Taken);
@@ -170,7 +168,6 @@ impl Recovery {
         let fetched = self.reads.pop_front().flatten();
         self.first_read += u64::from(fetched.is_some());
         let fetched = fetched.unwrap_or_default();
-        self.controls.confirm(&fetched)?;
         Ok(match stage {
             Stage::Flush => Stage::Superblocks(Search::new(self.blocks)?),
             Stage::Superblocks(mut search) => match search.advance(fetched, &self.options)? {
@@ -202,9 +199,6 @@ impl Recovery {
                 }
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;
-                    let sound =
-                        if self.ruined == Some(End::Front) { End::Back } else { End::Front };
-                    self.controls.begin(superblock.address(sound));
                     Stage::Journal(Box::new(Replay::new(superblock, loaded, self.doubt.take())))
                 }
             },
@@ -275,7 +269,7 @@ impl Recovered {
         let mut state = State {
             release: superblock.release,
             identity: superblock.identity.clone(),
-            io: Io::committing_by(sync_method),
+            io: Io::new(superblock.layout.blocks, sync_method),
             journal: Journal::new(&superblock, last_piece),
             index,
             space,

@@ -8,9 +8,9 @@ use std::time::Duration;
 use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::sim::{Faults, Image, UNREADABLE};
 use holdfast_drive::{Buffer, Completion, Drive, DriveError, Operation, Request, blocking};
-use holdfast_store::{Failure, OpenError};
+use holdfast_store::{Failure, OpenError, PROBE_ADDRESSES};
 
-use crate::model::{Damage, Value, pattern};
+use crate::model::{Damage, Step, Value, pattern};
 use crate::rig::{Rig, SMALL};
 use crate::workload::{GROUP, object, write};
 
@@ -147,21 +147,57 @@ fn a_drive_that_fails_every_read_for_a_while_loses_nothing() {
 }
 
 #[test]
+fn a_recovery_amid_read_errors_salvages_nothing() {
+    let mut original = overwrite_with_trailer();
+    original.commit(Step::Starts(7));
+    original.settle();
+    for seed in 0..300 {
+        let mut rig = original.twin(original.drive.image().clone(), seed);
+        let mut recovery = rig.recovery(true);
+        rig.drive.set_faults(Faults { read_error: 0.85, ..Faults::default() });
+        let outcome = loop {
+            while let Some(request) = recovery.poll_io() {
+                if (PROBE_ADDRESSES.end..rig.drive.blocks() - 2)
+                    .contains(&request.operation.range().start)
+                {
+                    rig.drive.set_faults(Faults::default());
+                }
+                rig.drive.submit(rig.now, request);
+            }
+            match blocking::wait(&mut rig.drive, &mut rig.now) {
+                Some(completion) => recovery.handle_completion(completion),
+                None => break recovery.poll_done().unwrap(),
+            }
+        };
+        let starts = outcome.map(|store| store.starts());
+        assert!([Ok(7), Err(Failure::ErraticReads.into())].contains(&starts), "{starts:?}");
+    }
+}
+
+#[test]
 fn a_read_error_is_not_believed_until_its_control_has_returned() {
     let mut rig = overwrite_with_trailer();
     let (mut recovery, mut controls) = (rig.recovery(true), Vec::new());
     let failed = |tag| Completion { tag, buffer: Buffer::default(), result: Err(DriveError::IO) };
-    while let Some(Request { tag, operation }) = recovery.poll_io() {
-        if !recovery.is_replaying() {
-            rig.drive.submit(rig.now, Request { tag, operation });
-            recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
-        } else if let Operation::Read { block: 0 | 1, .. } = operation {
-            controls.push(tag);
-        } else {
+    let mut has_failed = false;
+    loop {
+        while let Some(Request { tag, operation }) = recovery.poll_io() {
+            if !recovery.is_replaying() && !has_failed {
+                rig.drive.submit(rig.now, Request { tag, operation });
+                recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
+                continue;
+            }
             assert!(matches!(operation, Operation::Read { .. }), "it has given the journal up");
-            recovery.handle_completion(failed(tag));
+            match (PROBE_ADDRESSES.end..rig.drive.blocks() - 2).contains(&operation.range().start) {
+                true => recovery.handle_completion(failed(tag)),
+                false => controls.push(tag),
+            }
         }
+        if controls.is_empty() {
+            break;
+        }
+        has_failed = true;
+        controls.drain(..).for_each(|tag| recovery.handle_completion(failed(tag)));
     }
-    controls.into_iter().for_each(|tag| recovery.handle_completion(failed(tag)));
     assert_eq!(recovery.poll_done().unwrap().err(), Some(Failure::ErraticReads.into()));
 }

@@ -11,7 +11,7 @@ use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use holdfast_format::{Since, Until};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Term, Witness};
+use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Start, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -315,6 +315,8 @@ pub struct Site {
     pub rack: RackId,
     pub shard: ShardId,
     pub address: SocketAddr,
+    /// Its latest when the route was made. A start alone makes no route fresher.
+    pub start: Start,
 }
 
 /// All that anyone needs to talk to one group.

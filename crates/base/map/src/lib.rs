@@ -14,6 +14,7 @@ mod overruled;
 mod pass;
 mod permit;
 mod receipt;
+mod start;
 mod version;
 mod volume;
 mod vote;
@@ -34,6 +35,7 @@ pub use overruled::Overruled;
 pub use pass::{Challenge, Pass};
 pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};
+pub use start::Start;
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};
 pub use volume::{
     Backing, Baseline, CacheMode, Claim, Grant, Joint, RateLimits, Source, VolumeSpec,

@@ -101,6 +101,15 @@ impl Routes {
         (!self.links[&site.shard].is_down()).then_some(site)
     }
 
+    /// A manager's route may be no fresher than the lane's, and yet know of later starts.
+    pub fn take_starts(&mut self, current: &Route) {
+        let known = self.groups.get_mut(&current.record.id).and_then(|it| it.route.as_mut());
+        let known = known.filter(|it| it.freshness() == current.freshness());
+        for site in known.into_iter().flat_map(|it| &mut it.sites) {
+            site.start = current.site(site.drive).map_or(site.start, |it| it.start);
+        }
+    }
+
     /// Takes the route if it is news. Returns the streams that must move to another primary.
     pub fn adopt(&mut self, now: Time, route: Route, timers: &mut Timers) -> Vec<RouteUser> {
         let id = route.record.id;
@@ -114,7 +123,8 @@ impl Routes {
         }
         let old = group.primary();
         (group.route, group.searched_at) = (Some(route), None);
-        let Some(new) = group.primary().filter(|&new| Some(new) != old) else { return Vec::new() };
+        let has_moved = |new: &Site| old.is_none_or(|old| Site { start: new.start, ..old } != *new);
+        let Some(new) = group.primary().filter(has_moved) else { return Vec::new() };
         let streams = group.streams.iter().copied().collect();
         self.unlink(id, old);
         let link =

@@ -197,6 +197,8 @@ impl StandIn {
         let enrolments = self.unenrolled.iter().map(|&drive| Enrolment {
             medium: Default::default(),
             is_duplicate: false,
+            starter: Default::default(),
+            past: Default::default(),
             map_versions: Default::default(),
             nonce: 0,
             server: format!("server{}", self.number),
@@ -240,6 +242,7 @@ impl StandIn {
             },
         };
         let describe = |&drive: &DriveId| DriveReport {
+            start: Default::default(),
             blocks_beyond: 0,
             arrival: None,
             slot: drive.to_string(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_map::{GroupRecord, LaneId, ShardId};
 use holdfast_wire::control::{
-    Enrolment, FromManager, GatewayInfo, Incarnation, Stall, Standing, Tenure,
+    Enrolment, FromManager, GatewayInfo, Incarnation, Past, Stall, Standing, Tenure,
 };
 
 use super::{Step, spellings};
@@ -28,7 +28,7 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
         return Step::Done(FromManager::NotEnrolled { nonce: enrolment.nonce, why });
     }
     let known = map.drives.get(&enrolment.drive);
-    let record = DriveRecord::enrolling(shard, enrolment, known);
+    let record = DriveRecord::enrolling(shard, enrolment, known, map.active_release());
     // Only a new start may move the drive, so a late message cannot move it back.
     let Some(known) = known.filter(|known| known.starts >= record.starts) else {
         let mut neighbours = readdress_neighbours(map, shard, enrolment);
@@ -50,7 +50,7 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
     })
 }
 
-/// A duplicate that is let in is outdated and has no vote, so a stale report here risks no wrong answer.
+/// A drive that is let in for another is outdated and has no vote, so a stale report here risks no wrong answer.
 fn standing(view: View, known: &DriveRecord, said: &Enrolment) -> Standing {
     let needs_original = |group: &GroupRecord| match view.stall(group.id) {
         _ if group.is_new() || !group.may_hold_blocks(said.drive) => false,
@@ -60,10 +60,16 @@ fn standing(view: View, known: &DriveRecord, said: &Enrolment) -> Standing {
     let mut groups = view.map.groups_listing(said.drive).map(|id| &view.map.groups[&id]);
     // Two that start together can count the same start. A neighbour's start can change only the address.
     let was_elsewhere = known.medium.is_some_and(|it| !it.is(said.medium))
+        || known.starter.differs_from(*said.starter)
         || (said.starts < known.starts && known.address.ip() != said.address.ip());
-    match said.is_duplicate {
+    let makes_way = match *said.past {
+        Past::VouchedFor => false,
+        Past::Recorded => was_elsewhere,
+        Past::Unrecorded => was_elsewhere && said.starts < known.starts,
+    };
+    match said.is_duplicate || makes_way {
         true if groups.any(needs_original) => Standing::OriginalIsNeeded,
-        false if was_elsewhere => Standing::Displaced,
+        _ if was_elsewhere && !said.is_duplicate => Standing::Displaced,
         _ => Standing::Clear,
     }
 }

@@ -222,7 +222,8 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             format!(
                 "{} But if the drives that answer are originals, whose duplicates have run in their \
                  place, start them all and run `holdfast accept-loss --all --keep-old-data`. That \
-                 keeps all that they hold.",
+                 keeps all that they hold, and gives up every write that was saved on the duplicates: \
+                 those blocks then read as older data.",
                 or_accept()
             ),
         ),

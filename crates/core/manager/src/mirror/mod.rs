@@ -35,7 +35,7 @@ use std::ops::Bound;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::Release;
-use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site, Start};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{LayerTask, PostedDeletes, Purge};
 use holdfast_wire::notice::Serial;
@@ -315,6 +315,10 @@ impl Mirror {
         Member::uncounted(drive, self.rack_id(drive))
     }
 
+    pub fn has_later_start(&self, drive: DriveId, than: Start) -> bool {
+        self.drives.get(&drive).is_some_and(|it| than.is_before(Start::number(it.starts)))
+    }
+
     pub fn route(&self, group: GroupId) -> Option<Route> {
         let record = self.groups.get(&group)?;
         let sites = record.drives().map(|id| {
@@ -324,6 +328,7 @@ impl Mirror {
                 rack: RackId::named(&drive.rack),
                 shard: drive.shard,
                 address: drive.address,
+                start: Start::number(drive.starts),
             })
         });
         let sites = sites.collect::<Option<_>>()?;

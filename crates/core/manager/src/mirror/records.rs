@@ -11,7 +11,7 @@ use holdfast_format::{Format, Release, Since};
 use holdfast_map::{Attachments, GatewayId, GroupRecord, LaneId, ShardId, VolumeSpec, WriterId};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::PostedDeletes;
-use holdfast_wire::control::{Enrolment, GatewayInfo, Medium, Tenure};
+use holdfast_wire::control::{Enrolment, GatewayInfo, Medium, Starter, Tenure};
 use holdfast_wire::notice::Serial;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -126,6 +126,7 @@ pub struct DriveRecord {
     pub starts: u64,
     /// That of its last start.
     pub medium: Since<2, Option<Medium>>,
+    pub starter: Since<3, Starter>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,7 +196,12 @@ pub struct PurgeRecord {
 
 impl DriveRecord {
     /// As the drive describes itself. `known` is the record that it has had.
-    pub fn enrolling(shard: ShardId, enrolment: &Enrolment, known: Option<&Self>) -> Self {
+    pub fn enrolling(
+        shard: ShardId,
+        enrolment: &Enrolment,
+        known: Option<&Self>,
+        active: Release,
+    ) -> Self {
         let moved = |known: &Self| (known.shard, known.address) != (shard, enrolment.address);
         Self {
             rack: enrolment.rack.clone(),
@@ -207,6 +213,7 @@ impl DriveRecord {
             capacity_blocks: enrolment.capacity_blocks,
             starts: enrolment.starts,
             medium: Some(enrolment.medium).into(),
+            starter: if active >= Release::THREE { enrolment.starter } else { Since::default() },
         }
     }
 
@@ -223,6 +230,7 @@ impl DriveRecord {
             capacity_blocks: 0,
             starts: 0,
             medium: None.into(),
+            starter: Since::default(),
         }
     }
 

@@ -50,6 +50,8 @@ const TAKEN_OVER: &str = "another machine has begun to use this same device, or 
 
 const NAMESAKE_HAS_STARTED: &str = "another server of this name has started a copy of this drive \
     while no manager could hear this one, and has taken its place";
+const COPY_HAS_STARTED: &str = "a copy of this drive was started while no manager could hear this \
+    server, and has taken its place. This one may have newer data, so take it out and keep it";
 const ORIGINAL_IS_BACK: &str =
     "it was copied from a drive that has now started elsewhere. Take it out";
 
@@ -59,6 +61,8 @@ pub struct Device {
     pub blocks: u64,
     pub sync_method: SyncMethod,
     pub medium: Medium,
+    /// As in [`control::Starter`].
+    pub footing: Medium,
 }
 
 pub struct Drive {
@@ -260,11 +264,12 @@ impl Drive {
                 None => return false,
                 Some(Ok(store)) => metadata::check_format(&store).map(|()| {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
-                    if medium::is_duplicate(&store, self.device.medium) {
+                    let open = OpenDrive::new(shared, config, &self.slot, store, self.device);
+                    if open.is_duplicate() {
                         let advice = arrival::advice_on_duplicate(config, &self.slot);
                         tracing::warn!(slot = self.slot, "unless the drive can catch up from others: {advice}");
                     }
-                    Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store, self.device)))
+                    Stage::Open(Box::new(open))
                 }),
                 Some(Err(error)) => Err(error.to_string()),
             },
@@ -274,9 +279,10 @@ impl Drive {
                         self.alarm = None;
                         Ok(Stage::Refused { reason: ORIGINAL_IS_BACK.into(), is_name_taken: is_namesake })
                     }
-                    Some(Aside::NamesakeHasStarted) => {
+                    Some(Aside::CopyHasStarted { is_namesake }) => {
                         self.alarm = None;
-                        Ok(Stage::Refused { reason: NAMESAKE_HAS_STARTED.into(), is_name_taken: true })
+                        let reason = if is_namesake { NAMESAKE_HAS_STARTED } else { COPY_HAS_STARTED };
+                        Ok(Stage::Refused { reason: reason.into(), is_name_taken: is_namesake })
                     }
                     _ => return has_worked,
                 },
@@ -366,7 +372,11 @@ impl Drive {
         let (drive, arrival, state) = match &mut self.stage {
             // Without its id, so that the original is not refused as a second user of that.
             Stage::Open(open) if open.aside().is_some() => {
-                (None, None, DriveState::Unopened(arrival::advice_on_duplicate(config, &self.slot)))
+                let advice = match open.is_duplicate() {
+                    true => arrival::advice_on_duplicate(config, &self.slot),
+                    false => arrival::advice_on_displaced(config, &self.slot),
+                };
+                (None, None, DriveState::Unopened(advice))
             }
             Stage::Open(open) => return open.report(shared),
             Stage::Arriving(arrival) => (None, arrival.report(), DriveState::Starting),
@@ -376,26 +386,7 @@ impl Drive {
             }
             Stage::Failed { id, reason } => (*id, None, DriveState::Failed(reason.clone())),
         };
-        DriveReport {
-            slot: self.slot.clone(),
-            drive,
-            arrival,
-            state,
-            capacity_blocks: 0,
-            used_blocks: 0,
-            blocks_beyond: 0,
-            full: false,
-            headroom: Default::default(),
-            hiding_trims: Default::default(),
-            shortage: Default::default(),
-            copies: Vec::new(),
-            scrubbed_round: 0,
-            map_versions: Default::default(),
-            losses: Vec::new(),
-            disagreements: Vec::new(),
-            estranged: Vec::new(),
-            counters: DriveCounters::default(),
-        }
+        DriveReport { drive, arrival, ..DriveReport::of_slot(self.slot.clone(), state) }
     }
 }
 

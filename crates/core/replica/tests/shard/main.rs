@@ -8,6 +8,7 @@ mod opening;
 mod probes;
 mod scrub;
 mod shared_device;
+mod starts;
 mod stints;
 mod twins;
 

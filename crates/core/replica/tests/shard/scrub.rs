@@ -52,6 +52,7 @@ pub fn first_route() -> Route {
         let server = ServerId::named(if drive == DriveId(1) { "server" } else { "other" });
         Site {
             drive,
+            start: Default::default(),
             rack: RackId(drive.0),
             shard: ShardId { server, index: 0 },
             address: ([127, 0, 0, 1], 1).into(),

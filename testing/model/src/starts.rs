@@ -22,6 +22,8 @@ pub enum Rule {
     PeersRemember,
     /// A drive that enrols learns the others' counts from its routes.
     RoutesHaveCounts,
+    /// So does one that hears of a new config, even from a peer.
+    ConfigsHaveCounts,
     /// A gateway's request is not for a start before the one in its route.
     GatewaysName,
     /// A drive speaks with a further count only once the managers have accepted it.
@@ -69,6 +71,8 @@ struct Process {
 pub struct State {
     processes: [Option<Process>; 6],
     in_map: [u8; 3],
+    /// As of the last change of config.
+    in_route: [u8; 3],
     at_gateway: [u8; 3],
     config: u8,
     primary: usize,
@@ -86,7 +90,7 @@ impl State {
 
     fn change_config(&mut self) -> Option<()> {
         require(self.config < CONFIGS)?;
-        self.config += 1;
+        (self.config, self.in_route) = (self.config + 1, self.in_map);
         Some(())
     }
 
@@ -133,7 +137,7 @@ impl Starts {
         if self.obeys(Rule::PeersRemember) {
             *known = start;
         }
-        Some(())
+        require(start >= it.in_route[drive] || !self.obeys(Rule::ConfigsHaveCounts))
     }
 
     fn talk(&self, it: &mut State, one: usize, other: usize) -> Option<()> {

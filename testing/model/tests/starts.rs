@@ -12,7 +12,14 @@ fn holds_whenever_the_originals_wake() {
 #[test]
 fn fails_without_any_one_rule() {
     use Rule::*;
-    for rule in [ManagersCheck, PeersRemember, RoutesHaveCounts, GatewaysName, OnlyAcceptedCounts] {
+    for rule in [
+        ManagersCheck,
+        PeersRemember,
+        RoutesHaveCounts,
+        ConfigsHaveCounts,
+        GatewaysName,
+        OnlyAcceptedCounts,
+    ] {
         let violation = Starts { without: Some(rule) }.check(1).violation;
         println!("{rule:?}: {violation:?}");
         assert!(violation.is_some(), "{rule:?}");

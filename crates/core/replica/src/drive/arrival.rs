@@ -7,7 +7,7 @@ use holdfast_block::{ChecksumKey, DriveId, Time};
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Operation, Request};
 use holdfast_map::ManagerId;
-use holdfast_store::{Identify, Label, Mark, OpenError, Owner};
+use holdfast_store::{Failure, Identify, Label, Mark, OpenError, Owner};
 use holdfast_wire::control::{self, Holder};
 
 use super::alarm::{Alarm, MARK_TAG, mark_in};
@@ -44,6 +44,8 @@ pub enum Outcome {
     /// It is not for this server, until an operator formats or adopts it.
     Declined(String),
     Failed(String),
+    /// Its reads fail for the moment, and nothing is in flight.
+    Erratic,
     /// The drive is in use on another machine that has this server's name.
     NameTaken(String),
 }
@@ -178,6 +180,7 @@ fn unidentified(error: &OpenError, config: &Config, slot: &str) -> Outcome {
     let what = match error {
         OpenError::Blank => "it is blank",
         OpenError::HalfFormatted => "its format was cut short",
+        OpenError::Failed(Failure::ErraticReads) => return Outcome::Erratic,
         _ => return Outcome::Failed(error.to_string()),
     };
     Outcome::Declined(format!("{what}. To use it, {}", command("format", config, slot)))

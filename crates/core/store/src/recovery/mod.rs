@@ -1,4 +1,4 @@
-//! Turns a drive into a [`Store`]: barrier, superblock, pages, tails, journal, and then a new session.
+//! Turns a drive into a [`Store`]: barrier, superblock, pages, tails, seals, journal, and then a new session.
 //!
 //! Invariant: nothing is written until the outcome is known to be good, and what is then written
 //! changes no outcome until it is durable, so recovery can be cut at any point and run again.
@@ -7,6 +7,7 @@ mod dropped;
 mod identify;
 mod pages;
 mod replay;
+mod seals;
 mod superblocks;
 mod tails;
 
@@ -18,11 +19,14 @@ use holdfast_drive::{Completion, Request, SyncMethod};
 pub use identify::Identify;
 use pages::{Loaded, PageLoader};
 use replay::Replay;
+use seals::Seals;
 use superblocks::{Newest, Search};
 use tails::TailLoader;
 
 use crate::checkpoint::{UpkeepCursors, rewrite_page};
 use crate::compaction::Compactor;
+use crate::disk::layout::SEAL_ADDRESSES;
+use crate::disk::seal::Seal;
 use crate::disk::superblock::{End, Superblock};
 use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
 use crate::journal::{Fillers, Journal};
@@ -51,12 +55,11 @@ enum Stage {
     Superblocks(Search),
     Pages(Box<PageLoader>),
     Tails(Box<TailLoader>),
+    Seals(Box<(Superblock, Loaded)>),
     Journal(Box<Replay>),
-    /// Writes alternate with barriers: repairs, then each copy of the superblock, then fillers.
+    /// Writes alternate with barriers: repairs, and then each [`Write`].
     Commit {
         recovered: Box<Recovered>,
-        /// The copy to write next.
-        unsent: Option<End>,
         is_flushed: bool,
     },
     Done(Box<Result<Store, OpenError>>),
@@ -68,12 +71,34 @@ struct Recovered {
     loaded: Loaded,
     /// The next generation, with the new session.
     superblock: Superblock,
-    last_piece: Vec<u8>,
+    /// That session's first.
+    seal: Seal,
     dropped: Dropped,
     /// Durable journal blocks that had to be rebuilt.
     rebuilt: u64,
-    /// For the garbled blocks, which are evidence until the superblock is durable.
+    /// For the garbled blocks.
     fillers: Fillers,
+    /// Those that are still to come.
+    writes: VecDeque<Write>,
+}
+
+#[derive(Clone, Copy)]
+enum Write {
+    Superblock(End),
+    Fillers,
+    Seals,
+}
+
+impl Write {
+    /// Garbled blocks that are evidence of a loss stay until the superblock has recorded it. Those that
+    /// are merely torn go before it, since it disowns the seals that say so.
+    fn in_order(has_evidence: bool) -> [Self; 4] {
+        let [front, back] = [End::Front, End::Back].map(Self::Superblock);
+        match has_evidence {
+            true => [front, back, Self::Fillers, Self::Seals],
+            false => [Self::Fillers, front, back, Self::Seals],
+        }
+    }
 }
 
 pub struct Recovery {
@@ -199,9 +224,15 @@ impl Recovery {
                 }
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;
-                    Stage::Journal(Box::new(Replay::new(superblock, loaded, self.doubt.take())))
+                    self.read(Seals::wants());
+                    Stage::Seals(Box::new((superblock, loaded)))
                 }
             },
+            Stage::Seals(found) => {
+                let (superblock, loaded) = *found;
+                let seals = Seals::new(&superblock, &fetched);
+                Stage::Journal(Box::new(Replay::new(superblock, loaded, seals, self.doubt.take())))
+            }
             Stage::Journal(mut replay) => match replay.advance(fetched, &self.options)? {
                 Need::Blocks(wants) => {
                     self.read(wants);
@@ -210,27 +241,17 @@ impl Recovery {
                 Need::Nothing(()) => {
                     let recovered =
                         Box::new(replay.finish(&mut self.io, self.ruined, &self.options));
-                    Stage::Commit {
-                        recovered,
-                        unsent: Some(End::Front),
-                        is_flushed: self.io.is_idle(),
-                    }
+                    Stage::Commit { recovered, is_flushed: self.io.is_idle() }
                 }
             },
-            Stage::Commit { recovered, unsent, is_flushed: false } => {
+            Stage::Commit { recovered, is_flushed: false } => {
                 self.io.barrier();
-                Stage::Commit { recovered, unsent, is_flushed: true }
+                Stage::Commit { recovered, is_flushed: true }
             }
-            Stage::Commit { recovered, unsent: Some(end), .. } => {
-                self.io.write_superblock(&recovered.superblock, end);
-                let unsent = (end == End::Front).then_some(End::Back);
-                Stage::Commit { recovered, unsent, is_flushed: false }
-            }
-            Stage::Commit { mut recovered, .. } if !recovered.fillers.are_sent() => {
-                recovered.fillers.send_some(&mut self.io);
-                Stage::Commit { recovered, unsent: None, is_flushed: false }
-            }
-            Stage::Commit { recovered, .. } => {
+            Stage::Commit { mut recovered, .. } => {
+                if recovered.write_next(&mut self.io) {
+                    return Ok(Stage::Commit { recovered, is_flushed: false });
+                }
                 let store =
                     recovered.into_store(self.options.sync_method, self.damaged_superblocks);
                 Stage::Done(Box::new(Ok(store)))
@@ -263,14 +284,34 @@ impl Recovery {
 }
 
 impl Recovered {
+    /// False if nothing is left to write.
+    fn write_next(&mut self, io: &mut Io) -> bool {
+        self.writes.pop_front_if(|it| matches!(it, Write::Fillers) && self.fillers.are_sent());
+        match self.writes.pop_front() {
+            Some(Write::Superblock(end)) => io.write_superblock(&self.superblock, end),
+            Some(Write::Fillers) => {
+                self.fillers.send_some(io);
+                self.writes.push_front(Write::Fillers);
+            }
+            Some(Write::Seals) => {
+                for address in SEAL_ADDRESSES {
+                    let block = self.seal.encode(&self.superblock.identity);
+                    io.write(Purpose::WriteSeal, 0, address, block);
+                }
+            }
+            None => return false,
+        }
+        true
+    }
+
     fn into_store(self, sync_method: SyncMethod, damaged_superblocks: u64) -> Store {
-        let Self { loaded, superblock, last_piece, dropped, rebuilt, .. } = self;
+        let Self { loaded, superblock, seal, dropped, rebuilt, .. } = self;
         let Loaded { index, space, pages, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
             release: superblock.release,
             identity: superblock.identity.clone(),
             io: Io::new(superblock.layout.blocks, sync_method),
-            journal: Journal::new(&superblock, last_piece),
+            journal: Journal::new(&superblock, seal),
             index,
             space,
             pages,

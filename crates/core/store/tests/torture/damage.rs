@@ -67,11 +67,11 @@ fn used_store(seed: u64) -> (Rig, Image) {
                 break;
             }
         }
-        // Long enough for a trailer, and too short for a checkpoint to empty it.
+        // Too short a rest for a checkpoint to empty it.
         let checkpoints = rig.store().stats().checkpoints;
         (1..=4).for_each(|n| rig.commit(write(object(0), n, 2, 10_000 + u64::from(n))));
-        let after_trailer = rig.now + Duration::from_millis(50);
-        rest(&mut rig, after_trailer);
+        let soon = rig.now + Duration::from_millis(50);
+        rest(&mut rig, soon);
         while rig.start_one() || rig.complete_one() {}
         assert_eq!(rig.store().stats().checkpoints, checkpoints);
     }

@@ -23,6 +23,8 @@ enum Decision {
     Wait,
     /// For the record to say that there is a client over TCP.
     Record,
+    /// A new local client of the holder's, which is admitted by its [ticket](super::tickets).
+    Ticket,
     Open {
         migrates: bool,
     },
@@ -51,7 +53,10 @@ impl Attachment {
             tracing::error!(volume = name, %error, "cannot look at a client's process");
             Refusal::Unidentified
         })?;
-        self.knocks.insert(id, Knock { hello, program, since: cx.now, awaits_record: false });
+        self.knocks.insert(
+            id,
+            Knock { hello, program, since: cx.now, awaits_record: false, ticket: None },
+        );
         Ok(())
     }
 
@@ -105,6 +110,15 @@ impl Attachment {
         match decision {
             Decision::Now(verdict) => return Some(verdict),
             Decision::Wait | Decision::Record => {}
+            Decision::Ticket => {
+                let recorded = self.recorded_ticket();
+                let ticket = knock.ticket.unwrap_or_else(|| self.tickets.issue(cx.now, recorded));
+                if self.tickets.admits(cx.now, recorded, ticket) {
+                    return Some(Verdict::Admitted);
+                }
+                self.knocks.insert(id, Knock { ticket: Some(ticket), ..knock });
+                self.wake_by(cx, ticket.waits_until);
+            }
             Decision::Open { migrates } => {
                 let refusals = self.grant.own().map_or(0, |it| it.1.refusals);
                 self.opener.get_or_insert(Opener { client: id, migrates, refusals });
@@ -115,10 +129,14 @@ impl Attachment {
                 if cx.now >= until {
                     return Some(Verdict::Refused(why));
                 }
-                cx.timers.wake_by(until, Sleeper::Attachment(self.id().volume), &mut self.alarm);
+                self.wake_by(cx, until);
             }
         }
         None
+    }
+
+    fn wake_by(&mut self, cx: &mut Context, at: Time) {
+        cx.timers.wake_by(at, Sleeper::Attachment(self.id().volume), &mut self.alarm);
     }
 
     /// Whether the name that a client has asked for means this disk to it, or else what it is told.
@@ -194,6 +212,11 @@ impl Attachment {
         };
         match decision {
             Decision::Now(Verdict::Admitted) if hello.guest().is_none() => Decision::Record,
+            Decision::Now(Verdict::Admitted)
+                if !self.state.is_successor() && cx.release >= Release::THREE =>
+            {
+                Decision::Ticket
+            }
             decision => decision,
         }
     }

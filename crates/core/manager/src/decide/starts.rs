@@ -129,7 +129,8 @@ fn tenures_after(
 ) -> Vec<TenureRecord> {
     let Incarnation { boot, memory, uptime } = info.incarnation;
     let mut tenures = known.map_or(Vec::new(), |it| it.tenures.clone());
-    let is_unchanged = known.is_some_and(|it| it.info.host == info.host)
+    // Release 1 could keep its memory on a disk, from which it must now be moved.
+    let is_unchanged = known.is_some_and(|it| it.info.host == info.host || !*it.is_upgraded)
         && tenures.last().is_some_and(|it| (it.boot, it.memory) == (boot, memory));
     if is_unchanged {
         return tenures;

@@ -93,7 +93,8 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) -> Verdict {
 }
 
 fn check_gateway(old: &GatewayRecord, new: &GatewayRecord) -> Verdict {
-    let memory = |it: &GatewayRecord| (it.info.host, it.info.incarnation.memory);
+    let memory =
+        |it: &GatewayRecord| (old.is_upgraded.then_some(it.info.host), it.info.incarnation.memory);
     let has_begun = new.tenure().since != old.tenure().since;
     must!(has_begun || memory(new) == memory(old), "one tenure would have two shared memories");
     for (lane, old) in &old.starts {

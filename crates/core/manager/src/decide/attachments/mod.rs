@@ -18,7 +18,9 @@ pub use self::describe::{deposed, live, show, visitors};
 pub use self::end::{detach, detached, dismiss, release};
 use super::{Step, layers};
 use crate::api::{Error, ErrorKind};
-use crate::mirror::{Edit, GatewayRecord, Key, Mirror, Orphans, Record, Saving, VolumeRecord};
+use crate::mirror::{
+    Edit, GatewayRecord, Key, Mirror, Orphans, Record, Saving, VolumeRecord, Work,
+};
 
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
 
@@ -65,6 +67,9 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     if matches!(step, Move::Yield | Move::Abandon) && before.leaving.is_some() {
         map.note_saved(&mut after, volume.generation);
     }
+    if let Move::Admit { .. } = step {
+        return note_client(map, after, lane.gateway);
+    }
     let edit = layers::save(map, after);
     if step != Move::RemoteClient(false) {
         return Some(edit);
@@ -72,6 +77,17 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     // A later process may have let the client in again, relying on the record. So this must not wait in an
     // intent, and land after that one's start.
     Some(at_once(map, id, edit)?.and(map.guard(Key::Gateway(lane.gateway)).saved(Saving::Never)))
+}
+
+/// `volume` has the client's ticket. A job that would destroy it was begun by someone who had not seen that.
+fn note_client(map: &Mirror, mut volume: VolumeRecord, by: GatewayId) -> Option<Edit> {
+    if let Some(Work::Delete { .. } | Work::Rollback { .. }) = map.errand_of(&volume) {
+        let kept = volume.attachments.after(by, volume.attachments.serial, Move::Keep);
+        (volume.attachments, volume.errand) = (kept.unwrap_or(volume.attachments), None);
+        return Some(layers::save(map, volume));
+    }
+    // No request from before a rebuild of the map is heeded after it, so the drives need not have this.
+    at_once(map, volume.spec.id, layers::save(map, volume))
 }
 
 /// Goes with a gateway's first start after release 1, and lists those of its guests that the record does not
@@ -102,7 +118,7 @@ pub fn forget(map: &Mirror, by: GatewayId, id: AttachmentId) -> Option<Edit> {
     at_once(map, id.volume, layers::save(map, after))
 }
 
-/// For a change whose loss would only refuse more. `None` while it would cancel another.
+/// For a change that a rebuilt map can do without. `None` while it would cancel another.
 fn at_once(map: &Mirror, id: VolumeId, edit: Edit) -> Option<Edit> {
     map.lock_on(Subject::Volume(id)).is_none().then(|| edit.saved(Saving::Never))
 }

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Opener, Owner};
 
+/// The group under which a drive keeps the metadata that belongs to none of its copies.
+pub const OF_THE_DRIVE: GroupId = GroupId(u32::MAX - 1);
+
 /// Whose drive this is. Fixed by the format.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {

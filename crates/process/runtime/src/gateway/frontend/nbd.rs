@@ -234,9 +234,11 @@ impl Frontend for Nbd {
         Ok(())
     }
 
-    /// A write that has begun to arrive has been charged, and only its end can free that.
+    /// A write that has begun to arrive has been charged, and only its end can free that. A handshake
+    /// goes on while its client reads the replies.
     fn has_room(&self) -> bool {
         self.session.awaited_bytes() > 0
+            || (self.asked.is_none() && !self.session.has_output())
             || self.buffered.load(Ordering::Relaxed) < MOST_BUFFERED_BYTES
     }
 

@@ -23,6 +23,8 @@ use crate::timers::{RouteUser, Timers};
 /// After this long, the copies that the lane knows of may all be gone, so managers are asked too.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
+pub type SavedReceipts = BTreeMap<GroupId, SavedReceipt>;
+
 #[derive(Default)]
 pub struct Routes {
     groups: FxHashMap<GroupId, Group>,
@@ -31,6 +33,8 @@ pub struct Routes {
     silences: Silences,
     pub lag: Lag,
     pub lossy_paths: LossyPaths,
+    /// From before a reload, for the streams of the first grants.
+    pub inherited: SavedReceipts,
 }
 
 #[derive(Default)]
@@ -70,8 +74,11 @@ impl Group {
 }
 
 impl Routes {
-    pub fn join(&mut self, group: GroupId, stream: RouteUser, asker: (VolumeId, Claim)) {
-        let group = self.groups.entry(group).or_default();
+    pub fn join(&mut self, id: GroupId, stream: RouteUser, asker: (VolumeId, Claim)) {
+        let group = self.groups.entry(id).or_default();
+        if let RouteUser::Stream(_) = stream {
+            group.saved = group.saved.max(self.inherited.remove(&id).unwrap_or_default());
+        }
         group.streams.insert(stream);
         group.asker = Some(asker);
     }
@@ -88,6 +95,10 @@ impl Routes {
             self.groups.remove(&id);
             self.unlink(id, primary);
         }
+    }
+
+    pub fn receipts(&self) -> impl Iterator<Item = (GroupId, SavedReceipt)> {
+        self.groups.iter().map(|(&id, group)| (id, group.saved)).chain(self.inherited.clone())
     }
 
     /// Of a group that has been joined.

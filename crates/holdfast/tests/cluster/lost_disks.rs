@@ -153,6 +153,7 @@ fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
     cluster.cut_servers(1)?;
     cluster.wipe_drive(&drives[0])?;
     if is_an_image {
+        crate::gone_back::lose_the_marks(&mut cluster)?;
         cluster.roll_back_drive(&drives[1])?;
     }
     cluster.start(&["server1", "server2"])?;

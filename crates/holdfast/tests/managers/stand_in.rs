@@ -257,6 +257,7 @@ impl StandIn {
             headroom: Default::default(),
             hiding_trims: Default::default(),
             shortage: Default::default(),
+            marks: Default::default(),
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())
                 .map(|route| copy(drive, route))

@@ -45,6 +45,9 @@ pub struct DriveReport {
     #[serde(serialize_with = "Since::if_spoken")]
     pub shortage: Since<3, Shortage>,
     pub copies: Vec<CopyReport>,
+    /// What its copies know to be saved: those that lead and serve, and those that have found it lacking in their groups.
+    #[serde(serialize_with = "Since::if_spoken")]
+    pub marks: Since<3, holdfast_map::ProgressMarks>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
     /// What a map must contain, or else it is old or a fork.
@@ -125,6 +128,7 @@ impl DriveReport {
             headroom: Default::default(),
             hiding_trims: Default::default(),
             shortage: Default::default(),
+            marks: Default::default(),
             copies: Vec::new(),
             scrubbed_round: 0,
             map_versions: Default::default(),

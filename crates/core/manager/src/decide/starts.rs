@@ -40,12 +40,14 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
         });
     };
     let groups = map.groups_listing(enrolment.drive).chain(enrolment.groups.iter().copied());
+    let routes = map.routes(groups.collect());
     Step::Done(FromManager::Enrolled {
         nonce: enrolment.nonce,
         drive: enrolment.drive,
         starts: known.starts,
         standing: standing(view, known, enrolment),
-        routes: map.routes(groups.collect()),
+        marks: view.fleet.marks.only_of(routes.iter().map(|it| &it.record)).into(),
+        routes,
         versions: map.version_vector(&Vec::from_iter(enrolment.map_versions.iter())),
     })
 }

@@ -19,6 +19,7 @@ use crate::fleet::View;
 enum Verdict {
     BehindGateway,
     BehindWithHolder,
+    GoneBack,
     TooFewVotes,
     Unheard,
     NewestIsDamaged,
@@ -111,7 +112,13 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
         return match (loss::doubt(view, group), view.stall(group.id)) {
             (Some(Doubt::Awaits(_)), _) => Verdict::AwaitsDrive,
             (Some(Doubt::Lost), Some(Stall::BehindGateway { holder, .. })) => {
+                let has_it =
+                    |&it: &DriveId| loss::is_left_alone_with_the_lost_write(view, group, it);
+                let holder = holder.or(group.drives().find(has_it));
                 holder.map_or(Verdict::BehindGateway, |_| Verdict::BehindWithHolder)
+            }
+            (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) if has_gone_back(view, group) => {
+                Verdict::GoneBack
             }
             (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
             (Some(Doubt::Lost), _) => Verdict::Unheard,
@@ -189,6 +196,12 @@ fn short_of_room(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveI
     drives.filter(move |&it| view.headroom(it) != Headroom::Enough)
 }
 
+/// Whether some counted copies answer, and all end below the mark.
+fn has_gone_back(view: View, group: &GroupRecord) -> bool {
+    let heads = group.counted().filter_map(|drive| Some(view.copy_report(group, drive)?.head));
+    heads.max().is_some_and(|head| head < view.fleet.marks.of(group))
+}
+
 fn has_outdated_data(view: View, id: GroupId) -> bool {
     let Some(Stall::TooFewVotes { outdated, .. }) = view.stall(id) else { return false };
     let mut copies = outdated.iter().filter_map(|&it| view.copy_report(&view.map.groups[&id], it));
@@ -210,6 +223,14 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::BehindGateway => status.critical(
             stalled("a gateway was told of saved writes that no answering copy has"),
             or_accept(),
+        ),
+        Verdict::GoneBack => status.critical(
+            stalled("too few copies answer, and those have gone back to before writes that they had saved"),
+            format!(
+                "{} With `--keep-old-data` it reads as those copies have it. Their drives lie about \
+                 flushes, were restored from images, or are originals whose duplicates have run.",
+                or_accept()
+            ),
         ),
         Verdict::BehindWithHolder => status.critical(
             stalled("its counted copies have lost saved writes, which a copy that was away has"),

@@ -41,6 +41,7 @@ impl Manager {
                 *bay = DriveReport::of_slot(bay.slot.clone(), state);
             }
         }
+        report.drives.iter().for_each(|bay| self.handle_marks(&bay.marks));
         if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut is_behind = false;

@@ -73,6 +73,7 @@ pub struct Bay {
     pub is_identified: bool,
     pub headroom: Headroom,
     pub shortage: holdfast_wire::control::Shortage,
+    pub marks: holdfast_map::ProgressMarks,
     pub blocks: u64,
 }
 
@@ -158,6 +159,7 @@ impl Bay {
             is_identified: false,
             headroom: Headroom::Enough,
             shortage: Default::default(),
+            marks: Default::default(),
             blocks: DRIVE_BLOCKS,
         }
     }
@@ -422,6 +424,7 @@ impl Server {
             full: bay.full,
             headroom: bay.headroom,
             shortage: bay.shortage.clone().into(),
+            marks: bay.marks.clone().into(),
             hiding_trims: script.hiding_trims.clone(),
             copies: routes_of(bay)
                 .map(|route| CopyReport {

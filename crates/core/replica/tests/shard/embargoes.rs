@@ -97,6 +97,7 @@ impl Group {
                     self.tell(
                         from,
                         FromManager::Enrolled {
+                            marks: <_>::default(),
                             nonce,
                             drive,
                             starts,

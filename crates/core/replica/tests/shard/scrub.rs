@@ -72,6 +72,7 @@ pub fn enrol_with(shard: &mut Shard, now: Time, routes: &[Route]) {
         if let Message::ToManager(ToManager::Enrol(it)) = outgoing.message {
             let (nonce, drive, starts, routes) = (it.nonce, it.drive, it.starts, routes.to_vec());
             let answer = FromManager::Enrolled {
+                marks: <_>::default(),
                 standing: Default::default(),
                 nonce,
                 drive,

@@ -574,7 +574,7 @@ def trusted_young_image(w):
         cluster.copy(drive, f"{drive}.old")
     w.do("a second write", send, request("write", 0, BLOCK, fua=True))
     w.cut_site()
-    for marks in cluster.dir.glob("state/*.marks"):  # They would expose the image.
+    for marks in cluster.folder.glob("state/*.marks"):  # They would expose the image.
         marks.unlink()
     cluster.copy(f"{drive}.old", drive)
     start_all_but(w, *away)

@@ -187,7 +187,7 @@ impl Attachment {
         }
         let is_alone = |it: &Hello| matches!(it.asked, Asked::Alone(_));
         if self.clients.values().any(is_alone) {
-            return Decision::Obstacle(Refusal::BeingCopied);
+            return if is_alone(hello) { ADMIT } else { Decision::Obstacle(Refusal::BeingCopied) };
         } else if is_alone(hello) && self.is_in_use(cx, notes) {
             return Decision::Obstacle(Refusal::InUse);
         }

@@ -14,10 +14,11 @@ use super::{Step, checks, layers, lookup, names, projects, snapshots, tenancy, u
 use crate::api::{Error, ErrorKind, PAGE_ITEMS, Response, TrashInfo, TrashListing, TrashRequest};
 use crate::fleet::View;
 use crate::mirror::{
-    Edit, Key, Mirror, PurgeRecord, Record, Saving, Snapshot, TrashId, Trashed, VolumeRecord,
+    Edit, Key, Mirror, OrphanList, PurgeRecord, Record, Saving, Snapshot, TrashId, Trashed,
+    VolumeRecord,
 };
 
-/// They share one value in etcd.
+/// Those of a project share one value in etcd.
 const MOST_ORPHANS: usize = 4096;
 
 pub fn decide(view: View, request: &TrashRequest) -> Result<Step<Response>, Error> {
@@ -143,7 +144,11 @@ pub fn keep_deposed(map: &Mirror, volume: &VolumeRecord) -> Result<Edit, Error> 
     if deposed.is_empty() {
         return Ok(Edit::default());
     }
-    let mut orphans = map.orphans.clone();
+    let list = match map.active_release() >= Release::THREE {
+        true => OrphanList::of(&volume.tenancy.project),
+        false => OrphanList::Shared,
+    };
+    let mut orphans = map.orphans.list(list);
     if orphans.len() >= MOST_ORPHANS {
         return Err(ErrorKind::Conflict.because(format!(
             "a guest that has lost {name} may still be running, as may those of {MOST_ORPHANS} deleted \
@@ -152,7 +157,7 @@ pub fn keep_deposed(map: &Mirror, volume: &VolumeRecord) -> Result<Edit, Error> 
         )));
     }
     orphans.extend(deposed.iter().map(|&it| (name.clone(), it)));
-    Ok(map.put(Record::Orphans(orphans)))
+    Ok(map.put(list.record(orphans)))
 }
 
 /// Until its groups have shut it out, a purged clone's old gateway could still read through it, so that counts.
@@ -277,7 +282,7 @@ fn undelete<'a>(
         });
         return Ok(Step::Edit(layers::save(map, back)));
     }
-    Ok(Step::Edit(names::give(map, VolumeRecord { trashed: None, ..volume.clone() }, name)))
+    Ok(Step::Edit(names::give(map, volume.clone(), name)))
 }
 
 fn list(view: View, listing: &TrashListing) -> Result<Vec<TrashInfo>, Error> {

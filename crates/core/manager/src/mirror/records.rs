@@ -56,6 +56,7 @@ pub enum Key {
     Tally(u64),
     ActiveRelease,
     Council,
+    ProjectOrphans(u64),
 }
 
 /// When a change is saved in the groups' catalogs, from which a lost map is rebuilt.
@@ -110,6 +111,8 @@ pub enum Record {
     ActiveRelease(Release),
     /// Until a map has one, each manager goes by its cluster file.
     Council(Council),
+    /// Since release 3. Of the project with this slot.
+    ProjectOrphans(u64, Orphans),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -297,7 +300,7 @@ impl Key {
             Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) | Self::Electorate => Saving::First,
             Self::Drive(_) | Self::Notices | Self::Revoked | Self::ScrubRound => Saving::Afterwards,
             Self::Deleted(_) => Saving::Afterwards,
-            Self::Orphans => Saving::Afterwards,
+            Self::Orphans | Self::ProjectOrphans(_) => Saving::Afterwards,
             Self::Project(_) | Self::ActiveRelease | Self::Council => Saving::First,
             Self::Tally(_) => Saving::Never,
             Self::Group(_) | Self::Announcement | Self::Intent(_) => Saving::Never,
@@ -342,6 +345,7 @@ impl Key {
             ("balance-round", "") => Self::BalanceRound,
             ("revoked", "") => Self::Revoked,
             ("orphans", "") => Self::Orphans,
+            ("orphans", slot) => Self::ProjectOrphans(u64::from_str_radix(slot, 16).ok()?),
             ("posted-deletes", "") => Self::PostedDeletes,
             ("unclaimed", "") => Self::Unclaimed,
             ("council", "") => Self::Council,
@@ -375,6 +379,7 @@ impl fmt::Display for Key {
             Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
             Self::Revoked => write!(f, "{PREFIX}revoked"),
             Self::Orphans => write!(f, "{PREFIX}orphans"),
+            Self::ProjectOrphans(slot) => write!(f, "{PREFIX}orphans/{slot:x}"),
             Self::PostedDeletes => write!(f, "{PREFIX}posted-deletes"),
             Self::Unclaimed => write!(f, "{PREFIX}unclaimed"),
             Self::Council => write!(f, "{PREFIX}council"),
@@ -407,6 +412,7 @@ impl Record {
             Self::BalanceRound(_) => Key::BalanceRound,
             Self::Revoked(_) => Key::Revoked,
             Self::Orphans(_) => Key::Orphans,
+            Self::ProjectOrphans(slot, _) => Key::ProjectOrphans(*slot),
             Self::PostedDeletes(_) => Key::PostedDeletes,
             Self::Unclaimed(_) => Key::Unclaimed,
             Self::Council(_) => Key::Council,

@@ -295,7 +295,7 @@ impl Client {
         if self.seen.is_some() { self.change(&call) } else { self.add(&call) }
     }
 
-    fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
+    pub fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
         self.change(&Call::post(volume_path(name, "/detach"), &Detach { force }))
     }
 

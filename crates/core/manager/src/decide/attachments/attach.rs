@@ -55,7 +55,7 @@ pub fn attach<'a>(
     if held.is_some() && !how.force {
         return Err(taken(map, volume));
     }
-    checks::check_room_at(map, new.gateway)?;
+    checks::check_room_to_attach(map, volume, new.gateway)?;
     let attached =
         attachments.attaching(new.clone()).or_else(|| attachments.attaching_by_force(new));
     let mut attached = with(volume, attached.expect("force always succeeds"));
@@ -158,10 +158,12 @@ fn offer<'a>(
         Some((Role::Holder, _)) => return Err(taken(map, volume)),
         Some((Role::Successor(_), _)) => return Err(refusal(volume, Refusal::MigrationIsOpen)),
         Some((Role::Offer, _)) => {}
-        None => checks::check_room_at(map, new.gateway)?,
+        None => checks::check_room_to_attach(map, volume, new.gateway)?,
     }
     if new.name.is_some() && settled.is_none() {
-        map.attachments_of(volume).may_open(&new, true).map_err(|why| refusal(volume, why))?;
+        map.attachments_within_project(volume)
+            .may_open(&new, true)
+            .map_err(|why| refusal(volume, why))?;
     }
     Ok(change(map, volume, now.offering(new)))
 }

@@ -65,6 +65,9 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     }
     let mut after = with(volume, before.after(lane.gateway, serial, step)?);
     if matches!(step, Move::Yield | Move::Abandon) && before.leaving.is_some() {
+        if super::unfinished::is_finished_by_a_release(map, volume) {
+            after.mark_mixed(false);
+        }
         map.note_saved(&mut after, volume.generation);
     }
     if let Move::Admit { .. } = step {
@@ -100,7 +103,7 @@ pub fn depose_old_guests(map: &Mirror, gateway: GatewayId, guests: &Orphans) -> 
     };
     let deposed = Orphans::from_iter(guests.iter().filter(|it| !is_held(it.1.id)).cloned());
     match is_upgrade && !deposed.is_empty() {
-        true => map.put(Record::Orphans(&map.orphans | &deposed)),
+        true => map.put(Record::Orphans(&map.orphans.shared() | &deposed)),
         false => Edit::default(),
     }
 }
@@ -124,9 +127,7 @@ fn at_once(map: &Mirror, id: VolumeId, edit: Edit) -> Option<Edit> {
 }
 
 fn without_orphans(map: &Mirror, goes: impl Fn(&holdfast_map::Deposed) -> bool) -> Option<Edit> {
-    map.orphans.iter().any(|(_, it)| goes(it)).then(|| {
-        map.put(Record::Orphans(map.orphans.iter().filter(|(_, it)| !goes(it)).cloned().collect()))
-    })
+    Some(map.put(map.orphans.without(goes)?))
 }
 
 fn with(volume: &VolumeRecord, attachments: Attachments) -> VolumeRecord {

@@ -29,16 +29,19 @@ impl World<'_> {
         self.run_for(millis(6000))?;
         self.work()?;
 
+        let gateways = self.machines_of(Role::Gateway);
+        let screen = self.build_wall(&cast, &gateways, (true, true));
+        self.cut_hypervisors();
+        self.run_for(millis(2000))?;
         let returning = std::mem::take(&mut dark);
         dark.extend((cloned.len() == 1 && self.dice.chance(0.7)).then_some(cast[1]));
         dark.iter().for_each(|&id| self.cut_power(id));
-        self.cut_hypervisors();
         self.linger()?;
         let (managers, is_cut_off) = (self.machines_of(Role::Manager), self.dice.chance(0.8));
         let wall = self.build_wall(cloned, &managers, (is_cut_off, is_cut_off));
         twins.iter_mut().for_each(|twin| self.swap_twin(twin));
         self.tally.add("fault", "original-woken", twins.len() as u64);
-        self.cut_hypervisors();
+        self.undo_after(millis(1), screen);
         for ids in [returning, dark] {
             ids.into_iter().for_each(|id| self.restore_power(id));
             self.linger()?;

@@ -93,7 +93,6 @@ pub fn put(
     let mut next = volume.clone();
     let name = std::mem::replace(&mut next.spec.name, format!("_trash.{}", volume.spec.id));
     next.trashed = Some(Trashed::new(name, view.fleet.unix_time, keep_seconds));
-    end_doubts_if_purged(&mut next);
     next.attachments.deposed.clear();
     next.strike_lapsed_errand();
     Ok(at_once(map, next).and(keep_deposed(map, volume)?))
@@ -106,14 +105,6 @@ pub fn end_exports(map: &Mirror, volume: &VolumeRecord) -> Option<Edit> {
     next.history.snapshots.iter_mut().for_each(|it| it.exports.clear());
     next.history.shape += 1;
     Some(layers::save(map, next))
-}
-
-/// Only an operator purges a volume that is in doubt, and but for its clones that would erase it at once.
-/// Its doubts would keep the sweeper from doing so when they have gone.
-fn end_doubts_if_purged(volume: &mut VolumeRecord) {
-    if volume.trashed.as_ref().is_some_and(Trashed::is_purged) {
-        volume.doubts.clear();
-    }
 }
 
 pub fn check_may_go(volume: &VolumeRecord, with_snapshots: bool) -> Result<(), Error> {
@@ -177,8 +168,11 @@ pub fn put_snapshot(snapshot: &mut Snapshot, deleted_at: u64, keep_seconds: u64)
 }
 
 /// Otherwise an undelete may be waiting to be saved, or lie on drives that a rebuild of the map did not read.
+/// None can follow a purge.
 pub fn is_settled(map: &Mirror, volume: &VolumeRecord) -> bool {
-    map.lock_on(Subject::Volume(volume.spec.id)).is_none() && volume.doubts.is_empty()
+    let is_purged = volume.trashed.as_ref().is_some_and(Trashed::is_purged);
+    map.lock_on(Subject::Volume(volume.spec.id)).is_none()
+        && (is_purged || volume.doubts.is_empty())
 }
 
 /// A manager has watched it lie in the trash, just as it is now, for so many seconds.
@@ -233,7 +227,6 @@ pub fn purge(map: &Mirror, id: TrashId) -> Option<Edit> {
         trashed: Some(Trashed { keep_seconds: 0, ..trashed.clone() }),
         ..volume.clone()
     };
-    end_doubts_if_purged(&mut next);
     layers::start_layer(map, &mut next, Layers::default());
     Some(layers::save(
         map,

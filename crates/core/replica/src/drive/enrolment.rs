@@ -274,6 +274,15 @@ mod tests {
     /// One start on this medium, with the count of starts that the managers know. Gives the copy's state,
     /// and whether the start was counted.
     fn start(it: &mut Fixture, step: Step, medium: u128, standing: Standing) -> (HardState, bool) {
+        start_on(it, step, (medium, None), standing)
+    }
+
+    fn start_on(
+        it: &mut Fixture,
+        step: Step,
+        (medium, footing): (u128, Option<u128>),
+        standing: Standing,
+    ) -> (HardState, bool) {
         let form = control::Enrolment {
             nonce: 0,
             server: "server".into(),
@@ -287,7 +296,7 @@ mod tests {
             is_duplicate: false,
             groups: Vec::new(),
             map_versions: Default::default(),
-            starter: Default::default(),
+            starter: control::Starter { footing: footing.map(Medium), opening: None }.into(),
             past: Default::default(),
         };
         let (shared, store) = (&mut it.shared, &mut it.local.store);
@@ -304,6 +313,31 @@ mod tests {
         for (standing, expected) in [(Standing::Clear, false), (Standing::Displaced, true)] {
             let (copy, is_counted) = start(&mut it, Step::Confirming, 1, standing);
             assert_eq!([copy.outdated, copy.displaced.0, is_counted], [expected; 3]);
+        }
+    }
+
+    #[test]
+    fn a_store_of_release_2_takes_its_first_footing_and_is_a_duplicate_on_any_other() {
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        for (footing, expected) in
+            [(None, false), (Some(5), false), (Some(5), false), (Some(6), true)]
+        {
+            let (copy, _) = start_on(&mut it, Step::Presenting, (1, footing), Standing::Clear);
+            assert_eq!(copy.outdated, expected, "{footing:?}");
+        }
+    }
+
+    /// It may have died just after raising its count, which its clone then counted too.
+    #[test]
+    fn a_displaced_drive_with_the_known_count_is_outdated_unless_an_operator_has_vouched_for_it() {
+        for is_vouched_for in [false, true] {
+            let mut it = Fixture::new(record(&[A, B, C], &[]));
+            start(&mut it, Step::Presenting, 1, Standing::Clear);
+            if is_vouched_for {
+                medium::forget_medium(&mut it.local.store).unwrap();
+            }
+            let (copy, _) = start(&mut it, Step::Presenting, 1, Standing::Displaced);
+            assert_eq!(copy.outdated, !is_vouched_for);
         }
     }
 

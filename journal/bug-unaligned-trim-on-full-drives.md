@@ -11,3 +11,6 @@ Found by a separate model run that looked for stalls.
 **The test.** `unaligned_trims_work_on_full_drives`.
 
 **The cost.** Two reads of the index for each end, on full drives only. An end that the gateway merges itself, as over a clone's parent, still arrives as a plain write and can be refused.
+
+**What is left.** A separate model run that attacked this kept the drives at the brim, and up to 6 of 600 such trims were still refused. The merges' room is probably spent for a moment.
+Waiting for it could hold up the aligned trims behind for ever, so we did not.

@@ -14,7 +14,8 @@ use std::time::Duration;
 use holdfast_block::Time;
 
 const FAILURES_TO_BELIEVE: u32 = 10;
-/// Pauses double from 1 ms up to this many times, so ten failures take half a second.
+/// Pauses double while the controls agree, up to this many times. So ten failures of a sector take half a
+/// second, and a drive that fails at random is hardly waited for.
 const DOUBLINGS: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,7 +29,8 @@ enum Step {
 struct Reread {
     block: u64,
     step: Step,
-    failures: u32,
+    /// How many controls running have ended as the last did.
+    streak: u32,
     /// The latest failures, back to the last whose control failed too.
     own_failures: u32,
     failed_controls: u32,
@@ -64,9 +66,8 @@ impl Rereads {
         let control = self.controls.iter().copied().find(|&it| !is_being_written(it));
         let step = control.map_or(Step::Pausing(None), Step::Control);
         let first =
-            Reread { block, step, failures: 0, own_failures: 0, failed_controls: 0, since: None };
-        let read = self.reads.entry(tag).or_insert(first);
-        (read.step, read.failures) = (step, read.failures.saturating_add(1));
+            Reread { block, step, streak: 0, own_failures: 0, failed_controls: 0, since: None };
+        self.reads.entry(tag).or_insert(first).step = step;
         control
     }
 
@@ -78,6 +79,8 @@ impl Rereads {
     pub fn finish_control(&mut self, tag: u64, has_succeeded: bool) -> bool {
         let read = self.reads.get_mut(&tag).expect("a control follows a failure");
         let control = std::mem::replace(&mut read.step, Step::Pausing(None));
+        let agrees = has_succeeded == (read.own_failures > 0);
+        read.streak = if agrees { read.streak.saturating_add(1) } else { 1 };
         read.own_failures += 1;
         if !has_succeeded {
             (read.own_failures, read.failed_controls) = (0, read.failed_controls.saturating_add(1));
@@ -95,7 +98,7 @@ impl Rereads {
         self.reads.iter_mut().filter_map(move |(&tag, read)| {
             let Step::Pausing(until) = &mut read.step else { return None };
             read.since = read.since.or(now);
-            let pause = Duration::from_millis(1 << (read.failures - 1).min(DOUBLINGS));
+            let pause = Duration::from_millis(1 << read.streak.saturating_sub(1).min(DOUBLINGS));
             now.is_none_or(|now| *until.get_or_insert(now + pause) <= now).then(|| {
                 read.step = Step::Reading;
                 (tag, read.block)
@@ -122,5 +125,29 @@ impl Rereads {
 
     pub fn failed_controls(&self, tag: u64) -> u32 {
         self.reads.get(&tag).map_or(0, |read| read.failed_controls)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn millis_paused(controls: impl Iterator<Item = bool>) -> u128 {
+        let (mut rereads, mut now) = (Rereads::new(1024), Time(0));
+        for has_succeeded in controls {
+            rereads.fail(0, 100, |_| false);
+            assert!(!rereads.finish_control(0, has_succeeded));
+            while rereads.due(Some(now)).count() == 0 {
+                now = rereads.wake_at().unwrap();
+            }
+        }
+        (now - Time(0)).as_millis()
+    }
+
+    #[test]
+    fn only_a_steady_fault_is_waited_for() {
+        assert_eq!(millis_paused((0..9).map(|_| true)), 511);
+        assert_eq!(millis_paused((0..9).map(|_| false)), 511);
+        assert!(millis_paused((0..20).map(|it| it % 3 == 0)) < 30);
     }
 }

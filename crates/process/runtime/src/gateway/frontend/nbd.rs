@@ -240,7 +240,7 @@ impl Frontend for Nbd {
     /// goes on while its client reads the replies.
     fn has_room(&self) -> bool {
         self.session.awaited_bytes() > 0
-            || (self.asked.is_none() && self.charged_bytes < MOST_HANDSHAKE_BYTES)
+            || (self.session.is_in_handshake() && self.charged_bytes < MOST_HANDSHAKE_BYTES)
             || self.buffered.load(Ordering::Relaxed) < MOST_BUFFERED_BYTES
     }
 

@@ -146,6 +146,11 @@ impl Attachment {
         let is_meant = match hello.asked {
             Asked::Alone(id) => id == present,
             Asked::Attachment(id) if id == present => true,
+            Asked::Attachment(id)
+                if self.is_named() && id == present.lasting(&self.grant.volume.name) =>
+            {
+                return Err(Verdict::Refused(Refusal::BareName));
+            }
             // The notes tell what a process on this host has had. Over TCP only the id can.
             Asked::Attachment(_) if needs_id => false,
             Asked::Attachment(id) if is_export => id.number == present.number,
@@ -233,10 +238,12 @@ impl Attachment {
 
     /// A client that cannot be known again passes for a redial only while no other guest is there.
     fn has_lookalike(&self, cx: &Context, notes: &Notes, knock: &Knock) -> bool {
+        let is_new_over_tcp = knock.program.is_none() && !self.remote.admits();
         let is_guest = |it: Note| match it.program {
             Program::Unseen => self.is_connected(it.guest),
             // It would be left unable to write.
-            Program::QemuTool => !self.remote.admits() && knock.program.is_none(),
+            Program::QemuTool => is_new_over_tcp,
+            Program::Other if is_new_over_tcp && self.is_connected(it.guest) => true,
             _ => it.may_migrate(),
         };
         matches!(knock.program, None | Some(Program::Unseen))

@@ -249,3 +249,12 @@ fn a_client_that_came_without_the_managers_is_recorded_before_the_volume_is_give
     let admit = Move::Admit { id: rig.id(), ticket: 2 };
     assert_eq!([rig.obey(), rig.obey()], [Some(admit), Some(Move::Yield)]);
 }
+
+#[test]
+fn a_lasting_id_is_refused_with_a_reason_beside_a_named_holder() {
+    let mut rig = idle_in_release_3();
+    rig.change_grant(|it| it.attachments.holder.as_mut().unwrap().name = Some("vm".into()));
+    let asked = Asked::Attachment(rig.id().lasting("db"));
+    let hello = Hello { asked, ..Hello::local(VOLUME, GUEST) };
+    assert_eq!(rig.lane.greet(CLIENT, hello), refused(Refusal::BareName));
+}

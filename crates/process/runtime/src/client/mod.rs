@@ -147,7 +147,7 @@ impl Client {
         Self { subject: Some((volume.name.clone(), volume.id)), ..self.clone() }
     }
 
-    fn is_hypervisor(&self) -> bool {
+    pub fn is_hypervisor(&self) -> bool {
         self.keyring.as_ref().is_ok_and(|it| it.certificate().identity.role == Role::Hypervisor)
     }
 

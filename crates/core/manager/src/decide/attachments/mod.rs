@@ -14,7 +14,7 @@ use holdfast_map::{AttachmentId, Attachments, GatewayId, LaneId, Move};
 use holdfast_wire::catalog::Subject;
 
 pub use self::attach::{attach, invite};
-pub use self::describe::{deposed, live, show, visitors};
+pub use self::describe::{deposed, is_fencing, live, show, visitors};
 pub use self::end::{detach, detached, dismiss, release};
 use super::{Step, layers};
 use crate::api::{Error, ErrorKind};

@@ -254,6 +254,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
 - [A displaced TCP client repeated its write over a flushed one](bug-displaced-tcp-client-writes-again.md)
 - [Dissolving copysets and evening out data undid each other](bug-dissolving-undoes-evening-out.md)
+- [A domain beside a named holder got errors, and no reason](bug-domain-beside-a-holder-is-not-told-why.md)
 - [A doubt outlasts a replaced drive, and the simulator blamed the doubt](bug-doubt-outlasts-a-replaced-drive.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that went dark during its drain was given up](bug-drain-gives-up-a-drive-that-goes-dark.md)
@@ -275,6 +276,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An export admitted a client, and undid a later attach](bug-export-lets-go-between-its-steps.md)
 - [An export succeeded with an empty image](bug-export-loses-its-tables.md)
 - [An export copied a volume that a guest was writing](bug-export-of-a-volume-in-use.md)
+- [A copy ended the export that libvirt's hook had promised](bug-export-takes-a-libvirt-guests-snapshot.md)
 - [An export took a volume from its host](bug-export-takes-a-volume.md)
 - [Failed backups used up the snapshots](bug-failed-backups-pile-up-snapshots.md)
 - [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
@@ -316,12 +318,14 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A group went on with unsaved writes that nobody had read back](bug-group-goes-on-with-an-unread-tail.md)
 - [A guest hung in a healthy cluster after a rebuild in doubt](bug-guest-hangs-after-a-rebuild-in-doubt.md)
 - [The test guest's shell ran only the end of a command](bug-guest-shell-runs-half-a-command.md)
+- [Guests that a gateway cannot tell apart, or cannot stop](bug-guests-that-cannot-be-told-apart.md)
 - [A killed gateway's write stopped reads on full drives](bug-half-done-write-stops-reads.md)
 - [Half of the servers needed an operator after a power cut](bug-half-of-the-servers-need-an-operator.md)
 - [A handshake waited behind unread replies](bug-handshake-behind-unread-replies.md)
 - [Hiccups passed for a limp, and a probation did not end](bug-hiccups-pass-for-a-limp.md)
 - [The libvirt hook failed for a snapshot with a long name](bug-hook-long-snapshot-name.md)
 - [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md)
+- [libvirt's hook refused a hypervisor its snapshot](bug-hook-refuses-a-hypervisor-its-snapshot.md)
 - [A hung drive kept its server from restarting](bug-hung-drive-keeps-its-server-from-restarting.md)
 - [A hypervisor's huge name made `status` panic](bug-hypervisor-gives-a-huge-name.md)
 - [A hypervisor kept its permits for ever](bug-hypervisor-keeps-old-permits.md)
@@ -491,6 +495,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Secrets were written in place](bug-secrets-are-written-in-place.md)
 - [A device with large sectors was taken](bug-sectors-larger-than-a-block.md)
 - [Serial numbers followed the names of the trash and of imports](bug-serials-follow-temporary-names.md)
+- [A device's shared memory passed for a running guest](bug-shared-memory-passes-for-a-running-guest.md)
 - [One guest's trims used up a full drive's reserve](bug-small-trims-use-up-the-reserve.md)
 - [A deposed QEMU aborted when it redialled into a smaller volume](bug-smaller-namesake-aborts-qemu.md)
 - [A smaller replacement drive left groups on two copies](bug-smaller-replacement-drive.md)
@@ -526,6 +531,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A survivor's rotten tail destroyed the saved blocks beneath](bug-survivors-rotten-tail.md)
 - [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
 - [After a tool had looked at a volume over TCP, it could be deleted under its guest](bug-tcp-guest-passes-for-gone.md)
+- [A reader over TCP gave a running local writer errors](bug-tcp-reader-fails-a-local-writer.md)
 - [The guide's restore of one project took another's volume](bug-tenant-restore-takes-anothers-volume.md)
 - [One tenant could fill a list, or take a name, that another needed](bug-tenants-share-lists-and-names.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)

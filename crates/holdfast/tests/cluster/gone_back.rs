@@ -31,15 +31,23 @@ fn start_all_but_the_third_on_two_images(cluster: &mut Cluster) -> Result<()> {
     cluster.start(&stopped)
 }
 
-/// Restarts the managers without their files. It takes them in turn, so that the map stays confirmed.
+/// Restarts the managers without their marks, while the servers are down.
 pub fn lose_the_marks(cluster: &mut Cluster) -> Result<()> {
-    for (index, name) in cluster.having(Role::Manager)?.iter().enumerate() {
-        cluster.kill(&[name])?;
+    let managers = cluster.having(Role::Manager)?;
+    cluster.kill(&managers)?;
+    for index in 0..managers.len() {
         fs::write(cluster.dir().join(format!("state/manager-{index}.marks")), "")?;
-        cluster.start(&[name])?;
-        cluster.run("wait control-plane")?;
     }
-    Ok(())
+    cluster.start(&managers)
+}
+
+/// Managers that have restarted need an operator's word for that.
+pub fn confirm_the_map_from_one_drive(cluster: &Cluster) -> Result<()> {
+    eventually("a survivor to be offered", || {
+        holdfast_campaign::shell::attempt(&mut cluster.command("map confirm"))?;
+        let status = json(cluster, "status").ok();
+        Ok(status.filter(|it| !it["groups_with_survivor"][0].is_null()).map(drop))
+    })
 }
 
 fn await_stall(cluster: &Cluster, words: &str) -> Result<()> {

@@ -157,6 +157,9 @@ fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
         cluster.roll_back_drive(&drives[1])?;
     }
     cluster.start(&["server1", "server2"])?;
+    if is_an_image {
+        crate::gone_back::confirm_the_map_from_one_drive(&cluster)?;
+    }
     await_stalled_groups(&cluster)?;
     // The command passes over a group that is being given its new member at that moment.
     eventually("the groups to go on", || {

@@ -258,6 +258,7 @@ fn drives_that_were_all_copied_at_rest_serve_after_the_command_that_status_gives
 fn originals_that_return_one_at_a_time_after_a_false_word_lose_nothing() -> Result<()> {
     let (mut cluster, copies) = with_old_copies()?;
     cluster.stop(&SERVERS)?;
+    crate::gone_back::lose_the_marks(&mut cluster)?;
     shell::run(cluster.command("drive adopt --newest").args(&copies))?;
     let clones = namesakes(&cluster, &copies)?;
     cluster.wait_healthy()?;

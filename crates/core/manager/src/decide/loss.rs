@@ -56,7 +56,8 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         _ => (None, &[][..]),
     };
     let may_return = |&drive: &DriveId| match view.condition(drive) {
-        DriveCondition::Up if is_left_alone_with_the_lost_write(view, group, drive) => false,
+        // It takes part in the vote that follows an accepted loss, and may have what the group lacks.
+        DriveCondition::Up if group.behind.is_some() && is_left_alone(view, group, drive) => false,
         DriveCondition::Up if is_left_alone(view, group, drive) => survivor.is_none(),
         DriveCondition::Up => unheard.contains(&drive) || has_yet_to_answer(view, group, drive),
         DriveCondition::Starting | DriveCondition::Hung => true,

@@ -227,8 +227,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::GoneBack => status.critical(
             stalled("too few copies answer, and those have gone back to before writes that they had saved"),
             format!(
-                "{} With `--keep-old-data` it reads as those copies have it. Their drives lie about \
-                 flushes, were restored from images, or are originals whose duplicates have run.",
+                "Their drives lie about flushes, or were restored from images, or another copy of \
+                 each has later writes: if so, start those instead. {} Or start them all and run \
+                 `holdfast accept-loss --all --keep-old-data`. That keeps all that they hold, and \
+                 gives up every write that was saved since: those blocks then read as older data.",
                 or_accept()
             ),
         ),

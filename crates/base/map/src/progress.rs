@@ -24,7 +24,23 @@ impl History {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Pairs", into = "Pairs")]
 pub struct ProgressMarks(BTreeMap<History, Version>);
+
+/// JSON has no map with such keys.
+type Pairs = Vec<(History, Version)>;
+
+impl From<Pairs> for ProgressMarks {
+    fn from(pairs: Pairs) -> Self {
+        Self(pairs.into_iter().collect())
+    }
+}
+
+impl From<ProgressMarks> for Pairs {
+    fn from(marks: ProgressMarks) -> Self {
+        marks.0.into_iter().collect()
+    }
+}
 
 impl ProgressMarks {
     /// Zero if it has none.

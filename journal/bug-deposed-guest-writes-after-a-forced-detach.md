@@ -4,10 +4,11 @@ Found by a separate model run that tested a record of requests under faults.
 
 The gateway was cut off from the managers, and the servers were paused during a forced detach. Writes that were sent afterwards got errors, and yet the next holder read them. The groups are fenced by a task, which the command did not await.
 
-Volumes and gateways now show `fencing`. A forced detach, a forced release and an evacuation wait up to two seconds for it to end.
+Volumes and gateways show `fencing` until either the old gateway or all the groups have heard. A forced detach, a forced release and an evacuation wait 15 seconds for that, and then fail, saying that the map has changed and the old host may still write.
+Our first fix only warned, which was still a false success.
 
-**What is left.** They must succeed while no group serves, so after that they only say that the old host may still write. To refuse those writes, a server would need a manager's word after every pause.
+To refuse those writes instead, a server would need a manager's word after every pause or partition, and guests would stop with the managers.
 
-The test is `answers::a_volume_is_fencing_until_its_groups_have_shut_its_deposed_guest_out`.
+**The cost.** If the gateway is silent and a group does not serve, those commands fail, although they take effect and an attach or a delete can follow. A gateway's word is believed, so a hostile one can write until the groups have heard.
 
-With that wait the finder's script said kept in three runs. The wait probably only outlasts it, so the bug stays listed.
+The tests are `answers::a_volume_is_fencing_until_its_groups_have_shut_its_deposed_guest_out` and `force_succeeds_only_once_the_gateway_or_the_groups_have_shut_the_guest_out`.

@@ -13,6 +13,6 @@ Mending the gateway's flag was the smaller change. But it would still have purge
 
 The reports' new field is left out for a manager of release 2 (`Since::if_spoken`), so this needs no `upgrade finish`.
 
-**The cost.** The guest now always waits for the purge, for up to eight seconds, and again each time that it has used that room up. A server of release 2 has nothing purged for it. The write path has one more comparison. Not measured.
+**The cost.** The guest now always waits for the purge, for up to eight seconds, and again each time that it has used that room up. A server of release 2 [needs another rule](bug-full-drive-spares-the-trash-during-an-upgrade.md). The write path has one more comparison. Not measured.
 
 **Tests.** `trash::only_its_own_projects_writes_have_it_purged_early_and_the_oldest_goes_first`, and the planted bugs `trash-purged-for-another-project` and `trash-purged-while-room-comes-back`.

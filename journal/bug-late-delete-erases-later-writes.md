@@ -11,6 +11,6 @@ Comparing the record's revision would have been simpler, but a seal or a merge r
 
 **The cost.** A delete that races with a label, a scheduled snapshot or the end of a detach is refused, and must be repeated. Each manager copies a volume's record twice more for each change of it. Not measured.
 
-**What is left.** A client that opens an attachment which is already there changes nothing in the map. So a late delete of an attached volume does not notice a local client that came and went meanwhile, unless it [asked for the volume](bug-late-purge-of-an-attached-volume.md).
+A client that opens an attachment which is already there [needed more](bug-late-purge-of-an-attached-volume.md).
 
 **Tests.** `late_calls::destruction` in the manager, and the planted bug `late-destruction-overlooks-use`.

@@ -1,7 +1,7 @@
 # Checks that failed by chance
 
 A separate model run listed the checks that could fail by chance. We traced each on `efef992c`. Three were bugs in Holdfast:
-a replaced drive that regains its vote (seed 404309550796, still open), [a late manager](bug-manager-is-slow-to-notice-etcd.md) and [an early SIGHUP](bug-early-sighup-ends-a-gateway.md).
+[a replaced drive that regains its vote](bug-replaced-drive-regains-its-vote.md), [a late manager](bug-manager-is-slow-to-notice-etcd.md) and [an early SIGHUP](bug-early-sighup-ends-a-gateway.md).
 In the others that we could trace, the check asked for more than is promised.
 
 ## Three seeds
@@ -60,4 +60,4 @@ The runtime's tests of etcd use a loopback address of their own. No such failure
 - `two-releases` failed once with a next release that had been built without optimisation. `scripts/check-upgrade --build-only`, which the story names, has always built with `--release`.
 - Seed 404309550796: a late report makes a manager suspect a twin, and it elects a replaced drive again, with half of its server's vote. Electing only drives that run ends that, but deals the seeds anew.
   In that deal, `lostmap` seed 353 failed with "the trash keeps what no clone needs". A volume had been purged while it had clones, and the map was then rebuilt without some drives.
-  By our reading, that puts it in doubt, and the sweeper never erases such a volume. Both are still to be fixed.
+  By our reading, that puts it in doubt, and the sweeper never erases such a volume. [That](bug-purged-parent-outlasts-its-last-clone.md) and the vote have since been fixed.

@@ -1,9 +1,9 @@
 # Marking a group's progress
 
-A design with a model, `testing/model/src/marks.rs`. **It is not built.**
+A design with a model, `testing/model/src/marks.rs`. [The bugs that it ends](bug-two-rolled-back-drives-overrule-the-late-third.md) have the tests and the cost.
 
 A separate model run that tested the store put two of three drives back to images taken since their last start, and cut the gateway's power. They served 2,048 flushed blocks as older data, and went on after the intact third had returned.
-Only a running gateway's receipt shows that today.
+Only a running gateway's receipt showed that.
 
 ## The rules
 
@@ -31,15 +31,23 @@ Harrowgate has 3,600 drives and 38,400 groups. A mark with its group takes about
 A mark is a lower bound that only rises, so it needs no consensus: any manager's is true, and a lost file only widens the window. A file also outlasts a rebuild of the map.
 [An earlier entry](whose-drive-it-is.md#which-medium-it-is) rejected marks because they cannot close the window. They do shorten it from a server's whole uptime to seconds.
 
-## How to build it
+## What was built
 
-- `CopyReport` gains the primary's saved version, with the group's `origin` and `history_from`. A mark from before an accepted loss is void.
-- A drive that has gone back has restarted. It hears the managers before it is recovered, and takes the highest mark for each of its groups from those that answer. That costs nothing in a failover.
-- It gives that mark with its vote. Peering then treats the highest as it treats a gateway's receipt, by lineage and not only by order. Unlike `behind` today, that stall must end by itself when a holder returns, since nothing has been served.
-- A group that stops by rule 3 has two histories. `accept-loss --discard-newer` already keeps the one that it served. The way back is an open vote with `behind` set to the returned drive's write, which that drive wins. It must say that it gives up all writes since.
-- A gateway keeps its receipts in shared memory, so that a reload keeps them, and reports them when it detaches.
+- A drive's report has the saved version of each group that it leads, under the group's `origin` and `history_from`. So an accepted loss voids a mark with no rule for deleting one.
+- A drive that has gone back has restarted. Every manager's answer to its claim has the marks of its groups, and so has its enrolment. That costs nothing in a failover.
+- It gives the highest with its vote. A history that lacks it, by lineage, has too few votes. That stall ends by itself when a holder returns.
+- A member that has settled a write which its group lacks reports that write, and a manager sets `behind`. If it returns while the group peers, the primary finds the same. `accept-loss --keep-old-data` was already the way back from `behind`.
+- A reload hands the gateway's receipts on.
+
+## Wrong guesses
+
+- We meant to treat a mark like another drive's `settled`, in `exposes`. That would have stalled an old image which a witness can roll forward. The mark is tested against the history that the rolling ends in.
+- What an epoch began with is not always saved. If a drive that it waited for is no longer counted, it can be undone until the epoch numbers an operation. It is marked only then.
+- The design had receipts in shared memory for any successor. That is a store on every commit, and it takes away the only remedy for [a receipt that is too old to check](bug-old-receipt-proves-nothing.md), which is a restart.
 
 ## The windows that remain
 
-- Writes of about the last 3 s, or since the managers last ran, if the gateway dies and every drive that answers goes back to within that time.
+- Writes of about the last second, if their gateway ends or lets the volume go, and every drive that answers goes back to within that time. It is 3 s if the managers lose power too, and reaches back to when they last ran.
 - If the third then returns, the writes that it had saved but not yet recorded as settled. It holds what it would hold if the other two had never had them.
+- A drive takes marks only as it starts. So they do not catch servers that are put back together with their memory.
+- A copy that has been rebuilt elsewhere before it returns is no member, and stops nothing.

@@ -29,4 +29,4 @@ The mark, the primary's report and the job that finished such deletes are gone.
 It found no way for a rebuild to delete a volume that has been used since, or to list one that is half erased. It ran no new test.
 
 One doubt is left. The list takes up to eight rows of a drive's metadata, out of the 32 that fences leave spare. A drive with none left cannot keep it, and then notes no version.
-If most drives were so, no delete could free a row. Writing the rows at a drive's first start would rule that out.
+If most drives were so, no delete could free a row. Writing the rows at a drive's first start would rule that out. [Rows are now kept for them](bug-no-row-for-posted-deletes.md).

@@ -152,3 +152,5 @@ A third model run repeated the old attacks: none of 14 runs read older data. In 
 - A rebuild of the map that never hears of the clone takes the stale count.
 
 Reading found a second way for both to run: two that start together can count the same start. Managers now tell them apart by their media, and the loser counts another as an outdated drive.
+
+[A later entry](an-earlier-start-has-no-voice.md) takes up those doubts.

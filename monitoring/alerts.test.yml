@@ -22,9 +22,9 @@ tests:
       - alertname: HoldfastVolumeErrors
         eval_time: 2m
         exp_alerts:
-          - exp_labels: {severity: warning, instance: hv1, volume: db}
+          - exp_labels: {severity: critical, instance: hv1, volume: db}
             exp_annotations: {summary: "Requests to volume db have failed. Run `holdfast status`."}
-          - exp_labels: {severity: warning, instance: hv2}
+          - exp_labels: {severity: critical, instance: hv2}
             exp_annotations: {summary: "A guest at hv2 got errors from a volume that is no longer there. Read that gateway's log."}
       - {alertname: HoldfastCommitsSlow, eval_time: 5m}
       - alertname: HoldfastCommitsSlow

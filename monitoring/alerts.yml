@@ -16,7 +16,7 @@ groups:
           summary: "A full drive has paused or frozen the guests of {{ $value }} volumes. `holdfast status` names them."
       - alert: HoldfastVolumeErrors
         expr: holdfast_volume_recent_errors == 1 or on (instance) holdfast_recent_errors == 1
-        labels: {severity: warning}
+        labels: {severity: critical}
         annotations:
           summary: >-
             {{ if $labels.volume }}Requests to volume {{ $labels.volume }} have failed. Run `holdfast status`.

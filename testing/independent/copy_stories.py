@@ -554,6 +554,12 @@ def two_dead_drives_and_a_new_witness(w):
         obey_until_served(w, "trust-survivor")
 
 
+def lose_the_marks(cluster):
+    """They would expose an image at once. The managers must be down."""
+    for marks in cluster.folder.glob("state/*.marks"):
+        marks.unlink()
+
+
 @story_alone(light_load=True, drive_size="64M", ends_stalled=True)
 def trusted_young_image(w):
     """An operator trusts an image that lacks one saved write. The drives that have it return, and must say so."""
@@ -574,6 +580,7 @@ def trusted_young_image(w):
         cluster.copy(drive, f"{drive}.old")
     w.do("a second write", send, request("write", 0, BLOCK, fua=True))
     w.cut_site()
+    lose_the_marks(cluster)
     cluster.copy(f"{drive}.old", drive)
     start_all_but(w, *away)
     sending = w.spawn(send, read := request("read", 0, BLOCK), request("write", BLOCK, BLOCK, fua=True))
@@ -850,6 +857,8 @@ def old_receipt(w):
     machine.boot.deposed = time.monotonic()  # It may wait, or fail.
     with frozen(w, host.gateway):
         w.cut("--servers")
+        w.cut(*cluster.named("manager"))
+        lose_the_marks(cluster)
         for drive, image in images.items():
             cluster.copy(image, drive)
         cluster.start()

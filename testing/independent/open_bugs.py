@@ -3,6 +3,4 @@
 Take a story out of this list when its bug is fixed. The ids are those of docs/promises.md.
 """
 
-OPEN_BUGS = {
-    "survivor-dies-as-a-copy-is-counted": "an old copy that has just been counted does not succeed a lost survivor (L5)",
-}
+OPEN_BUGS: dict[str, str] = {}

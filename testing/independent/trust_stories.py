@@ -302,11 +302,9 @@ def deaf_client(w):
     """A client asks for much on many connections, and reads no reply. Its neighbours must not pay for that."""
     with extra_volume(w, "deaf", 32 * MIB) as guest, ExitStack() as connections:
         fill(w, guest)
-        # All connect first, since a volume that has used its allowance gets no answer to a handshake either.
-        dial = guest.machine.process.dial
-        clients = [connections.enter_context(Connection(dial("deaf.sock"), "deaf")) for _ in range(24)]
         with suppress(OSError):
-            for client in clients:
+            for _ in range(24):
+                client = connections.enter_context(Connection(guest.machine.process.dial("deaf.sock"), "deaf"))
                 for handle in range(4):
                     client.send(handle, "read", 0, 32 * MIB)
         time.sleep(20)

@@ -5,17 +5,21 @@ to repeat. Every change names a revision, so a try that arrives after its call h
 That is never renewed once a try may have taken effect.
 """
 
+import contextlib
 import copy
 import http.client
+import itertools
 import json
 import logging
-import pathlib
-import re
 import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import quote, urlencode
+
+from cinder.exception import CinderException
+
+from .trust import Trust
 
 LOG = logging.getLogger(__name__)
 TRY_SECONDS = 10
@@ -23,8 +27,8 @@ TRY_SECONDS = 10
 Json = dict[str, Any]
 
 
-class Error(Exception):
-    """Its text names the remedy."""
+class Error(CinderException):
+    """Its text names the remedy. Parts of Cinder record a failure only if it is of Cinder's own kind."""
 
 
 class NotFound(Error):
@@ -56,14 +60,20 @@ KINDS = {
 }
 
 
+class Tls(NamedTuple):
+    context: ssl.SSLContext
+    trust: Trust
+
+
 def path(*parts: str, **query: str | int) -> str:
     text = {key: str(value).lower() if isinstance(value, bool) else value for key, value in query.items()}
     return "/v1/" + "/".join(quote(part, safe="") for part in parts) + (f"?{urlencode(text)}" if text else "")
 
 
 class Api:
-    def __init__(self, managers: Sequence[str], credential: str, timeout: float) -> None:
-        self._managers, self._credential, self._timeout = list(managers), pathlib.Path(credential), timeout
+    def __init__(self, managers: Sequence[str], trust: Trust, timeout: float) -> None:
+        self._managers, self._trust, self._timeout = list(managers), trust, timeout
+        self._turns = itertools.cycle(managers)
         self._seen: int | None = None
 
     def as_of_now(self) -> "Api":
@@ -71,6 +81,13 @@ class Api:
         looking = copy.copy(self)
         looking._seen = self.get(path("revision"))["revision"]
         return looking
+
+    def learn_revocations(self) -> None:
+        """Each call asks another manager first, so a revoked one cannot keep the news to itself."""
+        self._managers[:] = sorted(self._managers, key=next(self._turns).__ne__)
+        # Release 2's managers do not tell a project.
+        with contextlib.suppress(Forbidden):
+            self._trust.revoke(self.get(path("revocations")))
 
     def get(self, target: str) -> Any:
         return self._call("GET", target, None)
@@ -131,25 +148,20 @@ class Api:
         except Unavailable as error:
             raise Unavailable("; ".join([str(error), *(": ".join(it) for it in failures.items())])) from None
 
-    def _tls(self) -> ssl.SSLContext:
-        """The file is read for each call, so a rotated credential needs no restart."""
+    def _tls(self) -> Tls:
         try:
-            pattern = "-----BEGIN HOLDFAST AUTHORITY-----.*?-----END HOLDFAST AUTHORITY-----\n"
-            authorities = "".join(re.findall(pattern, self._credential.read_text(), re.DOTALL))
-            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            tls.load_verify_locations(cadata=authorities.replace("HOLDFAST AUTHORITY", "CERTIFICATE"))
-            tls.load_cert_chain(self._credential)
+            return Tls(self._trust.tls(), self._trust)
         except (OSError, ValueError) as error:
-            why = f"{self._credential} must be a readable file from `holdfast credential issue project`: {error}"
+            why = f"{self._trust.credential} must be a readable file from `holdfast credential issue project`: {error}"
             raise Error(why) from error
-        return tls
 
 
-def _ask(
-    manager: str, tls: ssl.SSLContext, method: str, target: str, body: Json | None, headers: Mapping[str, str]
-) -> Any:
-    connection = http.client.HTTPSConnection(manager, timeout=TRY_SECONDS, context=tls)
+def _ask(manager: str, tls: Tls, method: str, target: str, body: Json | None, headers: Mapping[str, str]) -> Any:
+    connection = http.client.HTTPSConnection(manager, timeout=TRY_SECONDS, context=tls.context)
     try:
+        connection.connect()
+        if tls.trust.is_revoked(connection.sock.getpeercert(binary_form=True) or b""):
+            raise ssl.SSLCertVerificationError("its credential has been revoked")
         connection.request(method, target, json.dumps(body) if body else None, headers)
         response = connection.getresponse()
         text = response.read()

@@ -1,9 +1,11 @@
 """Named attachments, which docs/design/attachments.md explains.
 
-Invariant: only attachments that OpenStack made are ever ended, and each by its id.
+Invariant: only attachments that OpenStack made are ever ended, and each by its id. Silence never licenses force,
+nor shows that a guest has gone: only a `Word` does.
 """
 
 import contextlib
+import enum
 import logging
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -12,8 +14,19 @@ from .api import Api, Conflict, Json, path
 
 LOG = logging.getLogger(__name__)
 PREFIX = "openstack/"
-# A gateway that restarts within this time still saves the unflushed writes of a guest that has gone.
+# How long a silent gateway is waited for. A restart takes less.
 RESTART_SECONDS = 5
+
+
+class Word(enum.Enum):
+    """What is known of an attachment that is to end. It matters only if the gateway stays silent."""
+
+    # It stays `releasing`, and keeps the volume, until its gateway has saved its last writes.
+    DETACHED = enum.auto()
+    # An operator gives those writes up. Its guest may still run, so it stays listed as deposed.
+    FORCED = enum.auto()
+    # An operator has declared its host dead, or nobody was ever given its address.
+    GUESTLESS = enum.auto()
 
 
 class User(NamedTuple):
@@ -37,12 +50,24 @@ def _is_ours(attachment: Json) -> bool:
     return str(attachment["holder"]).startswith(PREFIX)
 
 
+def _unsaved(attachment: Json) -> str:
+    return (
+        "{volume} waits for gateway {gateway} to save its last writes. Start that gateway, "
+        "or give up those that were not flushed with `holdfast volume release {id} --force`"
+    ).format_map(attachment)
+
+
 class Attachments:
     def __init__(self, api: Api) -> None:
         self._api = api
 
-    def attach(self, volume: str, user: User) -> str:
-        """Returns an NBD URI that a client can open now."""
+    def attach(self, volume: str, user: User, evacuates: bool = False) -> str:
+        """Returns an NBD URI that a client can open now. `evacuates` says that the user's last host is dead."""
+        for it in self._api.get(path("volumes", volume))["attachments"]:
+            if _is_ours(it) and it["state"] == "releasing":
+                word = Word.GUESTLESS if evacuates and it["holder"] == user.holder else Word.DETACHED
+                if not self.end(it["id"], word):
+                    raise Conflict(_unsaved(it))
         shown = self._api.post(path("volumes", volume, "attach"), **user._asdict())
         for _ in self._api.polls(f"gateway {user.gateway} to serve {volume}"):
             own = next(filter(user.has, shown["attachments"]), None)
@@ -55,17 +80,14 @@ class Attachments:
         return str(own["uri"])
 
     def release(self, volume: str, user: User | None) -> None:
-        """OpenStack says that this user has gone, or that all have."""
+        """OpenStack says that this user has gone. Only an operator's forced detach names none."""
         shown = self._api.find(path("volumes", volume))
         if shown is None:
             return
         # A successor goes first, or it would inherit the volume.
         for attachment in reversed(shown["attachments"]):
             if user.has(attachment) if user else _is_ours(attachment):
-                self._end(attachment["id"])
-        for attachment in shown["deposed"]:
-            if user is None or user.gateway == attachment["gateway"]:
-                self._end(attachment["id"])
+                self.end(attachment["id"], Word.DETACHED if user else Word.FORCED)
 
     def release_leftovers(self, volume: Json) -> Api:
         """For a volume that Cinder takes to be detached. A service that died may have left it attached.
@@ -74,13 +96,15 @@ class Attachments:
         Returns a client whose changes are refused if the volume has been used since it was shown.
         """
         for it in volume["attachments"]:
+            if it["state"] == "releasing" and not it["ready"]:
+                raise Conflict(_unsaved(it))
             if not (User.service(it["gateway"]).has(it) and it["use"] == "idle"):
                 raise Conflict(
                     f"{volume['name']} may be in use at gateway {it['gateway']}. "
                     f"If it is not, run `holdfast volume release {it['id']}`"
                 )
         for it in reversed(volume["attachments"]):
-            self._end(it["id"], may_force=False)
+            self.end(it["id"], Word.DETACHED)
         looking = self._api.as_of_now()
         now = looking.get(path("volumes", volume["name"]))
         if any(now[key] != volume[key] for key in ("id", "generation", "labels")):
@@ -98,22 +122,39 @@ class Attachments:
         finally:
             self.release(volume, user)
         if generation not in self._api.get(path("volumes", volume))["saved_generations"]:
-            raise Conflict(f"gateway {gateway} lost {volume} before it had saved every write; try again")
+            raise Conflict(f"gateway {gateway} has not saved every write to {volume}; try again")
 
-    def _end(self, attachment: str, may_force: bool = True) -> None:
+    def end(self, attachment: str, word: Word) -> bool:
+        """Returns whether it has ended. If not, it will when its gateway is back."""
         release = path("attachments", attachment, "release")
         self._api.post(release, force=False)
         heard = 0.0
         for waited in self._api.polls(f"attachment {attachment} to save its last writes"):
             shown = self._api.find(path("attachments", attachment))
             if shown is None:
-                return
-            if shown["state"] == "deposed":
-                # That would bar its guest's next migration.
+                break
+            if shown["state"] == "deposed" and word is Word.GUESTLESS:
+                # That would bar the volume's next migration.
                 self._api.post(release, force=False)
-                return
+                break
             if shown["ready"]:
                 heard = waited
-            elif may_force and waited - heard > RESTART_SECONDS:
+            elif waited - heard > RESTART_SECONDS:
+                if shown["state"] == "deposed":
+                    break
+                if word is Word.DETACHED:
+                    LOG.warning("%s", _unsaved(shown))
+                    return False
                 LOG.warning("Gateway %(gateway)s is silent, so %(volume)s is taken from it by force", shown)
-                self._api.post(release, force=True)
+                if word is Word.GUESTLESS:
+                    self._api.post(release, force=True)
+                else:
+                    self._depose(attachment)
+        return True
+
+    def _depose(self, attachment: str) -> None:
+        """A forced release would also strike it from the deposed."""
+        looking = self._api.as_of_now()
+        shown = looking.find(path("attachments", attachment))
+        if shown and shown["state"] == "releasing":
+            looking.post(path("volumes", shown["volume"], "detach"), force=True)

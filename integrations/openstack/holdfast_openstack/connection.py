@@ -1,6 +1,6 @@
 """What Nova and Cinder tell each other. Both store it, so a later version must still read these keys."""
 
-from typing import TypedDict
+from typing import NotRequired, TypedDict
 from urllib.parse import unquote, urlsplit
 
 PROTOCOL = "holdfast"
@@ -11,6 +11,8 @@ class Guest(TypedDict):
 
     gateway: str
     instance: str
+    # An operator has declared dead the host that it comes from.
+    evacuates: NotRequired[bool]
 
 
 class Address(TypedDict):

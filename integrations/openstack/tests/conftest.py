@@ -1,6 +1,8 @@
 """A real local cluster."""
 
 import json
+import os
+import signal
 import subprocess
 import tempfile
 import tomllib
@@ -22,6 +24,10 @@ class Cluster:
 
     def show(self, volume):
         return self.ask(f"volume show {volume.name}")
+
+    def kill(self, name):
+        """Unlike a power cut, this leaves a gateway's retained writes."""
+        os.kill(next(it["pid"] for it in self.ask("local ps") if it["name"] == name), signal.SIGKILL)
 
     def managers(self):
         return [it["http"] for it in tomllib.loads((self.folder / "cluster.toml").read_text())["managers"]]

@@ -7,7 +7,7 @@
 //! answer are one step, taken at any later time or never, which covers delay, loss and silence.
 //! A message from a process that has since died needs no step of its own, because it could as well
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
-//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`], [`answers`] and [`councils`] to
+//! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`], [`starts`], [`answers`] and [`councils`] to
 //! models of their own. So is [`attachments`], which alone takes some of its steps from the product.
 //! [`seals`] and [`marks`] are designs that the product does not have yet.
 
@@ -24,6 +24,7 @@ pub mod quorums;
 mod rules;
 pub mod seals;
 pub mod splits;
+pub mod starts;
 mod state;
 mod steps;
 pub mod tails;

@@ -1,4 +1,4 @@
-//! A design that is not built: noticing that a group has gone back (journal/marking-a-groups-progress.md).
+//! Noticing that a group has gone back (journal/marking-a-groups-progress.md).
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.
 //!

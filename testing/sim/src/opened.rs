@@ -95,8 +95,10 @@ impl Opened {
                 Some(event) => return Ok(event),
                 None => {}
             }
-            let done = blocking::wait(&mut self.drive, &mut self.now).expect("the store answers");
-            self.store.handle_completion(self.now, done);
+            match blocking::wait(&mut self.drive, &mut self.now) {
+                Some(done) => self.store.handle_completion(self.now, done),
+                None => self.now = self.now.max(self.store.wake_at().expect("the store answers")),
+            }
         }
     }
 

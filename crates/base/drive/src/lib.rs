@@ -18,7 +18,7 @@ use std::path::Path;
 pub use access::AccessError;
 pub use buffer::Buffer;
 pub use interface::{Completion, Drive, DriveError, Operation, Request, Route, SyncMethod};
-pub use medium::{hardware_addresses, medium_names};
+pub use medium::Names;
 
 /// What stands between a process and the device or file at a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -396,6 +396,58 @@ fn a_partition_that_straddles_physical_sectors_or_a_disk_that_is_in_use_is_refus
 }
 
 #[test]
+fn devices_without_names_are_told_apart_within_a_boot() {
+    let attach = || LoopDevice::attach(&drive_file(Kind::File).1);
+    let (Some(one), Some(other)) = (attach(), attach()) else { return };
+    let names =
+        |it: &LoopDevice| holdfast_drive::Names::of(it.path(), [127, 0, 0, 1].into()).unwrap();
+    assert_eq!(names(&one).medium, names(&other).medium, "their files have been unlinked");
+    assert!(names(&one).are_of_the_same(&names(&one)));
+    assert!(!names(&one).are_of_the_same(&names(&other)));
+}
+
+/// Btrfs's tools look at the file beneath every mounted loop device, and fail if another test has
+/// just cut one off. So they are shown none but `disk`.
+fn run_apart(disk: &Path, program: &str, arguments: &[&Path]) {
+    let script = r#"findmnt -rno SOURCE,TARGET | while read -r source target; do
+        case $source in "$0"p*) ;; /dev/loop*) umount --lazy --no-canonicalize "$target" ;; esac
+    done; exec "$@""#;
+    let mut command = std::process::Command::new("unshare");
+    loop_device::run(
+        command.args(["--mount", "sh", "-c", script]).arg(disk).arg(program).args(arguments),
+    );
+}
+
+#[test]
+fn a_file_on_btrfs_rests_on_its_disk_and_its_subvolume() {
+    if !rustix::process::geteuid().is_root()
+        || !fs::read_to_string("/proc/filesystems").unwrap().contains("btrfs")
+    {
+        return eprintln!("skipped: it needs root, and a kernel with Btrfs");
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let run = |script| {
+        loop_device::run(
+            std::process::Command::new("sh").args(["-ec", script]).current_dir(&folder),
+        )
+    };
+    let names =
+        |file| holdfast_drive::Names::of(&folder.path().join(file), [127, 0, 0, 1].into()).unwrap();
+    run("mkdir mount; truncate -s 128M disk");
+    run_apart(folder.path(), "mkfs.btrfs", &[&folder.path().join("disk")]);
+    run("mount -o loop disk mount");
+    run("touch mount/drive; btrfs subvolume snapshot mount mount/snapshot");
+    let (original, snapshot) = (names("mount/drive"), names("mount/snapshot/drive"));
+    run("umount mount; cp disk copy; mount -o loop disk mount");
+    let again = names("mount/drive");
+    run("umount mount; mount -o loop copy mount");
+    let copy = names("mount/drive");
+    run("umount mount");
+    let is_other = [again, snapshot, copy].map(|it| it.footing.is_disjoint(&original.footing));
+    assert_eq!(is_other, [false, true, true]);
+}
+
+#[test]
 fn an_open_device_is_locked_but_not_against_udev() {
     let (_directory, path) = drive_file(Kind::File);
     let Some(disk) = LoopDevice::attach(&path) else { return };
@@ -437,21 +489,12 @@ fn a_file_on_btrfs_is_judged_by_each_of_its_devices() {
     let aligned = disk.add_partition_of(1, 2048, 400_000);
     let straddling = disk.add_partition_of(2, 500_001, 400_000);
     std::fs::create_dir(&mount).unwrap();
-    // These tools look at the file beneath every mounted loop device, and fail if another test has
-    // just cut one off. So they are shown no other.
-    let run_apart = |program: &str, arguments: &[&Path]| {
-        let script = r#"findmnt -rno SOURCE,TARGET | while read -r source target; do
-            case $source in "$0"p*) ;; /dev/loop*) umount --lazy --no-canonicalize "$target" ;; esac
-        done; exec "$@""#;
-        let apart = ["--mount", "sh", "-c", script].map(Path::new);
-        run("unshare", &[&apart[..], &[disk.path(), program.as_ref()], arguments].concat());
-    };
-    run_apart("mkfs.btrfs", &[&aligned]);
+    run_apart(disk.path(), "mkfs.btrfs", &[&aligned]);
     run("mount", &[&aligned, &mount]);
     let file = mount.join("drive");
     let before = holdfast_drive::create(&file, 1 << 16, Kind::File)
         .and_then(|()| open(&file, Kind::Threads).map(drop));
-    run_apart("btrfs", &["device".as_ref(), "add".as_ref(), &straddling, &mount]);
+    run_apart(disk.path(), "btrfs", &["device".as_ref(), "add".as_ref(), &straddling, &mount]);
     let after = open(&file, Kind::Threads).map(drop);
     run("umount", &["--lazy".as_ref(), &mount]);
     before.unwrap();

@@ -29,7 +29,7 @@ pub struct AttachmentId {
 pub struct BadAttachmentId(String);
 
 impl AttachmentId {
-    /// After a full name on a Unix socket, it keeps all other clients out while this one is connected.
+    /// After a full name on a Unix socket, it keeps out all clients that lack it while this one is connected.
     pub const ALONE: &str = "~alone";
 
     /// Its number is above any that release 1 gave, which were the volume's generations.

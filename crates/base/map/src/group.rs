@@ -11,7 +11,7 @@ use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use holdfast_format::{Since, Until};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Term, Witness};
+use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Start, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -61,8 +61,8 @@ pub struct GroupRecord {
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
-    /// A gateway has proved that the group lacks this saved write. It serves nobody, and changes no copy,
-    /// until an operator accepts the loss. A copy that has the write then wins the open vote.
+    /// A gateway or a returning copy has proved that the group lacks this saved write. It serves nobody, and changes
+    /// no copy, until an operator discards that copy or accepts the loss. A copy that has the write wins the open vote.
     pub behind: Option<Version>,
     /// Every counted copy has failed, or has stayed away past the grace period. An old copy and a
     /// witness may then go on without them. Managers clear this once the group serves.
@@ -315,6 +315,8 @@ pub struct Site {
     pub rack: RackId,
     pub shard: ShardId,
     pub address: SocketAddr,
+    /// Its latest when the route was made. A start alone makes no route fresher.
+    pub start: Start,
 }
 
 /// All that anyone needs to talk to one group.

@@ -13,7 +13,9 @@ mod loss;
 mod overruled;
 mod pass;
 mod permit;
+mod progress;
 mod receipt;
+mod start;
 mod version;
 mod volume;
 mod vote;
@@ -33,7 +35,9 @@ pub use loss::AcceptedLoss;
 pub use overruled::Overruled;
 pub use pass::{Challenge, Pass};
 pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
+pub use progress::ProgressMarks;
 pub use receipt::{ReceiptKey, SavedReceipt};
+pub use start::Start;
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};
 pub use volume::{
     Backing, Baseline, CacheMode, Claim, Grant, Joint, RateLimits, Source, VolumeSpec,

@@ -2,10 +2,12 @@
 //!
 //! Invariant: only the owner can read one, nobody sees half of one, and no error quotes one.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+
+use tempfile::{NamedTempFile, PersistError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -39,17 +41,32 @@ impl Error {
 }
 
 /// Makes or replaces the file durably.
-pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+pub fn write_private(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<(), Error> {
     let write = || {
-        let folder = std::path::absolute(path)?.with_file_name("");
-        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-        let partial = folder.join(format!(".partial-{:x}", rand::random::<u64>()));
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&partial)?;
-        let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
-        written
-            .and_then(|()| fs::rename(&partial, path))
-            .inspect_err(|_| drop(fs::remove_file(&partial)))?;
-        File::open(folder)?.sync_all()
+        DirBuilder::new().recursive(true).mode(0o700).create(folder_of(path)?)?;
+        write_whole(path, contents.as_ref(), |file| file.persist(path))
     };
     write().map_err(Error::at(path))
+}
+
+/// Likewise, but its folder must exist, and the file must not.
+pub fn create_private(path: &Path, text: &str) -> io::Result<()> {
+    write_whole(path, text.as_bytes(), |file| file.persist_noclobber(path))
+}
+
+fn folder_of(path: &Path) -> io::Result<PathBuf> {
+    Ok(std::path::absolute(path)?.with_file_name(""))
+}
+
+fn write_whole(
+    path: &Path,
+    contents: &[u8],
+    name: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> io::Result<()> {
+    let folder = folder_of(path)?;
+    let mut file = NamedTempFile::with_prefix_in(".partial-", &folder)?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    name(file)?;
+    File::open(folder)?.sync_all()
 }

@@ -18,7 +18,7 @@ mod trust;
 pub use authority::{Authority, Terms};
 pub use certificate::{Certificate, unix_time};
 pub use credential::Credential;
-pub use files::{Error, write_private};
+pub use files::{Error, create_private, write_private};
 pub use holdfast_wire::notice::Serial;
 pub use identity::{Identity, Role};
 pub use keyring::Keyring;

@@ -348,7 +348,14 @@ mod tests {
         let order = Order::Append { header, operation, report_held: true };
         let (group, from, to) = Default::default();
         let body = Body::Order { incarnation: 0, order };
-        Message::Peer(Envelope { group, from, to, epoch: Epoch::ZERO, body })
+        Message::Peer(Envelope {
+            group,
+            from,
+            start: Default::default(),
+            to,
+            epoch: Epoch::ZERO,
+            body,
+        })
     }
 
     /// Every third block has no data.

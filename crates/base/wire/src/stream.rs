@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Padding, Payload, VolumeId};
 use holdfast_map::{
-    Attestation, Challenge, Claim, CopyProof, CopyReceipt, Pass, Route, SavedReceipt, Signed,
+    Attestation, Challenge, Claim, CopyProof, CopyReceipt, Pass, Route, SavedReceipt, Signed, Start,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub struct StreamId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ToPrimary {
     pub drive: DriveId,
+    /// As in the lane's route. No earlier start of the drive may answer.
+    pub start: Start,
     pub stream: StreamId,
     pub request: Request,
     /// For every request that needs no open stream.

@@ -49,3 +49,4 @@ pub use meetings::Meetings;
 pub use meter::{Meter, Totals};
 pub use outlook::Outlook;
 pub use retention::FORMAT as RETENTION_FORMAT;
+pub use routes::SavedReceipts;

@@ -38,7 +38,13 @@ impl Outbox {
         self.messages.push_back(Outgoing {
             to: Endpoint::Shard(site.shard),
             address: Some(site.address),
-            message: Message::ToPrimary(ToPrimary { drive: site.drive, stream, request, permit }),
+            message: Message::ToPrimary(ToPrimary {
+                drive: site.drive,
+                start: site.start,
+                stream,
+                request,
+                permit,
+            }),
         });
     }
 }

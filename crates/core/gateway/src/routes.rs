@@ -23,6 +23,8 @@ use crate::timers::{RouteUser, Timers};
 /// After this long, the copies that the lane knows of may all be gone, so managers are asked too.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
+pub type SavedReceipts = BTreeMap<GroupId, SavedReceipt>;
+
 #[derive(Default)]
 pub struct Routes {
     groups: FxHashMap<GroupId, Group>,
@@ -31,6 +33,8 @@ pub struct Routes {
     silences: Silences,
     pub lag: Lag,
     pub lossy_paths: LossyPaths,
+    /// From before a reload, for the streams of the first grants.
+    pub inherited: SavedReceipts,
 }
 
 #[derive(Default)]
@@ -70,8 +74,11 @@ impl Group {
 }
 
 impl Routes {
-    pub fn join(&mut self, group: GroupId, stream: RouteUser, asker: (VolumeId, Claim)) {
-        let group = self.groups.entry(group).or_default();
+    pub fn join(&mut self, id: GroupId, stream: RouteUser, asker: (VolumeId, Claim)) {
+        let group = self.groups.entry(id).or_default();
+        if let RouteUser::Stream(_) = stream {
+            group.saved = group.saved.max(self.inherited.remove(&id).unwrap_or_default());
+        }
         group.streams.insert(stream);
         group.asker = Some(asker);
     }
@@ -90,6 +97,10 @@ impl Routes {
         }
     }
 
+    pub fn receipts(&self) -> impl Iterator<Item = (GroupId, SavedReceipt)> {
+        self.groups.iter().map(|(&id, group)| (id, group.saved)).chain(self.inherited.clone())
+    }
+
     /// Of a group that has been joined.
     pub fn group(&mut self, id: GroupId) -> &mut Group {
         self.groups.get_mut(&id).expect("a stream keeps its group known")
@@ -99,6 +110,15 @@ impl Routes {
     pub fn reachable_primary(&self, id: GroupId) -> Option<Site> {
         let site = self.groups.get(&id)?.primary()?;
         (!self.links[&site.shard].is_down()).then_some(site)
+    }
+
+    /// A manager's route may be no fresher than the lane's, and yet know of later starts.
+    pub fn take_starts(&mut self, current: &Route) {
+        let known = self.groups.get_mut(&current.record.id).and_then(|it| it.route.as_mut());
+        let known = known.filter(|it| it.freshness() == current.freshness());
+        for site in known.into_iter().flat_map(|it| &mut it.sites) {
+            site.start = current.site(site.drive).map_or(site.start, |it| it.start);
+        }
     }
 
     /// Takes the route if it is news. Returns the streams that must move to another primary.
@@ -114,7 +134,8 @@ impl Routes {
         }
         let old = group.primary();
         (group.route, group.searched_at) = (Some(route), None);
-        let Some(new) = group.primary().filter(|&new| Some(new) != old) else { return Vec::new() };
+        let has_moved = |new: &Site| old.is_none_or(|old| Site { start: new.start, ..old } != *new);
+        let Some(new) = group.primary().filter(has_moved) else { return Vec::new() };
         let streams = group.streams.iter().copied().collect();
         self.unlink(id, old);
         let link =

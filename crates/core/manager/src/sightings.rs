@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
+use holdfast_map::ProgressMarks;
 use holdfast_wire::control::{Claim, DriveReport, DriveState, FromManager, Holder, Report};
 
 use crate::mirror::Mirror;
@@ -47,7 +48,13 @@ impl Sightings {
         news
     }
 
-    pub fn answer(&mut self, now: Time, map: &Mirror, claim: Claim) -> FromManager {
+    pub fn answer(
+        &mut self,
+        now: Time,
+        map: &Mirror,
+        marks: &ProgressMarks,
+        claim: Claim,
+    ) -> FromManager {
         let Claim { nonce, drive, .. } = claim;
         let holder = self.0.get_mut(&drive).filter(|it| it.place != claim.place).map(|it| {
             if it.rival.as_ref().is_none_or(|(rival, _)| rival.nonce != nonce) {
@@ -61,7 +68,8 @@ impl Sightings {
                 silent_for: now - it.at,
             }
         });
-        FromManager::Holder { nonce, drive, holder }
+        let marks = marks.only_of(map.groups_listing(drive).map(|id| &map.groups[&id])).into();
+        FromManager::Holder { nonce, drive, holder, marks }
     }
 
     /// The claims that have lately been made to drives in use.

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Opener, Owner};
 
+/// The group under which a drive keeps the metadata that belongs to none of its copies.
+pub const OF_THE_DRIVE: GroupId = GroupId(u32::MAX - 1);
+
 /// Whose drive this is. Fixed by the format.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -192,8 +195,8 @@ pub enum Failure {
     )]
     Unreadable { blocks: [u64; 2] },
     #[error(
-        "reads fail even at blocks that are sound, so the journal cannot be replayed and the drive \
-         is offline. Check the kernel log, then restart its server or replace it"
+        "reads fail all over the drive, so it cannot be opened. A server keeps trying. \
+         Check the kernel log, and replace the drive if the errors go on"
     )]
     ErraticReads,
     #[error(

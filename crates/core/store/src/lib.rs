@@ -32,7 +32,7 @@ mod store;
 mod tree;
 
 pub use api::*;
-pub use disk::layout::{Layout, OWNER_ADDRESS, PROBE_ADDRESSES, Tuning};
+pub use disk::layout::{Layout, OWNER_ADDRESS, PROBE_ADDRESSES, SEAL_ADDRESSES, Tuning};
 pub use disk::mark::Mark;
 pub use disk::rows::LayerBlocks;
 pub use disk::superblock::FORMAT_VERSION;

@@ -16,6 +16,7 @@ pub struct Stats {
     pub extra_medium_pieces: u64,
     pub extra_large_pieces: u64,
     pub journal_blocks: u64,
+    pub seal_blocks: u64,
     pub index_blocks: u64,
     /// Pages and superblocks.
     pub checkpoint_blocks: u64,
@@ -36,7 +37,7 @@ pub struct Stats {
 impl Stats {
     /// Every block written to the drive.
     pub fn device_blocks(&self) -> u64 {
-        self.data_blocks + self.journal_blocks + self.background_blocks()
+        self.data_blocks + self.journal_blocks + self.seal_blocks + self.background_blocks()
     }
 
     pub(crate) fn background_blocks(&self) -> u64 {

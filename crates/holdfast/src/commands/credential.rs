@@ -252,14 +252,36 @@ impl Revoke {
                 check_no_nbd_client_needs(&client, going)?;
             }
         }
+        let authorities = if knows_all {
+            Vec::from_iter(cluster.authority()?.predecessors())
+        } else {
+            Vec::new()
+        };
+        let is_known = |serial: &Serial| {
+            let has_it =
+                |it: &Listed| [it.certificate.serial, it.certificate.authority].contains(serial);
+            authorities.contains(serial) || all.iter().any(has_it)
+        };
+        let unknown =
+            Vec::from_iter(serials.iter().filter(|it| !is_known(it)).map(Serial::to_string));
+        let hit = all.iter().filter(|it| !it.revoked && is_hit(&serials, &it.certificate));
+        let new: Vec<_> = serials.difference(&known.revoked).copied().collect();
+        client.revoke(&new)?;
+        eprintln!("Revoked {} for ever.", new.len());
+        for Listed { certificate: Certificate { serial, identity, .. }, .. } in hit {
+            eprintln!("  {serial} of {identity}");
+        }
         let strangers =
             names_of(all.into_iter().filter(|it| it.forged && is_hit(&serials, &it.certificate)));
-        let serials: Vec<_> = serials.difference(&known.revoked).copied().collect();
-        client.revoke(&serials)?;
         if !strangers.is_empty() {
             eprintln!("Cut off: {strangers}, {STRANGERS}.");
         }
-        eprintln!("Revoked {} for ever.", serials.len());
+        ensure!(
+            unknown.is_empty(),
+            "no credential that is known here has the serial {}. If that is mistyped, the one that you \
+             meant still works. See `holdfast credential list`, on the machine that has the authority",
+            unknown.join(" or ")
+        );
         ensure!(
             knows_all || self.named.iter().all(|name| name.parse::<Serial>().is_ok()),
             "those are only the ones in use, and any other of that name still works. Repeat this on the \

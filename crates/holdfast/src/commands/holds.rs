@@ -56,7 +56,9 @@ pub fn hold(client: &Client, volume: &VolumeInfo, timeout: Duration) -> Result<O
     } else if volume.gateway.is_some() {
         client.detach(&volume.name, false, timeout)?;
     }
-    let holder = Some(format!("{FILLER}{}", humantime::format_rfc3339_nanos(SystemTime::now())));
+    // The time alone would pass for release 2's hold.
+    let holder =
+        Some(format!("{FILLER}since-{}", humantime::format_rfc3339_nanos(SystemTime::now())));
     let how = Attach { holder: holder.clone(), force: last_try.is_some(), ..Attach::default() };
     let own = taker
         .attach_guest(&volume.name, how, timeout)

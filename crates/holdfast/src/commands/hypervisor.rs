@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use holdfast_hypervisor::{Connection, Disk, Format, KeyFile};
-use holdfast_manager::api::{AttachmentInfo, SnapshotName};
-use holdfast_map::{AttachmentId, VolumeSpec};
+use holdfast_manager::api::{AttachmentInfo, SnapshotName, serial_for};
+use holdfast_map::AttachmentId;
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Guest};
 
@@ -150,7 +150,7 @@ impl Action {
                 false => Connection::Nbd(uri),
             };
             let serial = if read_only {
-                format!("{:.*}", VolumeSpec::SERIAL_BYTES, name.replace('@', "-"))
+                serial_for(&name).unwrap_or(name.replace('@', "-"))
             } else {
                 client.show(&name)?.serial
             };

@@ -199,9 +199,22 @@ pub fn export(
     );
     let own = client.open(name, &Guest::default(), timeout)?.attachment;
     ensure!(own.state == AttachmentState::Active, elsewhere());
-    let copied = copy(own.uri.replacen(&own.id, &[&own.id, AttachmentId::ALONE].concat(), 1));
-    if volume.gateway.is_none() {
-        client.detach(name, false, timeout)?;
+    // The managers refuse the detach if anyone asks for the volume after this.
+    let undoing = volume.gateway.is_none().then(|| client.as_of_now()).transpose()?;
+    let alone = own.uri.replacen(&own.id, &[&own.id, AttachmentId::ALONE].concat(), 1);
+    // This connection keeps clients out between those of the readings.
+    let copied = nbd::Client::connect(&alone.parse()?).map_err(Into::into).and_then(|keeper| {
+        let copied = copy(alone);
+        keeper.disconnect();
+        copied
+    });
+    if let Some(undoing) = undoing {
+        match undoing.ask_detach(name, false) {
+            Err(why) if why.kind == ErrorKind::Outdated => {
+                eprintln!("{name} stays attached, since it may have been asked for meanwhile");
+            }
+            asked => drop(asked.and_then(|_| undoing.detach(name, false, timeout))?),
+        }
     }
     copied
 }

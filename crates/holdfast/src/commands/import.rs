@@ -133,7 +133,7 @@ fn create(
     let serial = new.serial.clone().unwrap_or(format!("{unfinished:.*}", VolumeSpec::SERIAL_BYTES));
     let project = new.project.as_deref().or((!client.is_confined()).then_some(DEFAULT_PROJECT));
     let is_alike = |it: &VolumeInfo| {
-        it.unfinished == Some(Unfinished::New)
+        it.unfinished != Some(Unfinished::Damaged)
             && (it.size_bytes, &it.labels, &it.serial) == (new.size_bytes, &new.labels, &serial)
             && it.generation > 0
             && project.is_none_or(|project| project == it.project)

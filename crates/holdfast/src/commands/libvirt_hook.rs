@@ -9,6 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use holdfast_block::VolumeId;
 use holdfast_manager::api::{self, AttachmentState, ErrorKind, VolumeInfo};
 use holdfast_map::AttachmentId;
 use holdfast_runtime::client::{Client, Guest};
@@ -51,7 +52,15 @@ impl LibvirtHook {
                     && !name.contains('@')
                     && !client().is_ok_and(|it| is_unnamed(&it, name, id))
             };
+            let is_snapshot = name.contains('@') || id.is_some_and(|it| it.volume == VolumeId(0));
             let prepare = || {
+                // It may neither list nor export one. The gateway checks that this is the guest's snapshot.
+                if is_snapshot
+                    && disk.socket.exists()
+                    && client().is_ok_and(|it| it.is_hypervisor())
+                {
+                    return Ok(());
+                }
                 let name = match id {
                     Some(id) if may_be_named(&id) => {
                         return check_named(client().ok(), id, &disk.socket);
@@ -150,7 +159,7 @@ fn prepare(client: Result<Client>, name: &str, socket: &Path) -> Result<()> {
         // A socket may be left from a volume that has moved on, or an export that has ended.
         let Ok(client) = &client else { return Ok(()) };
         if (is_volume && may_use_socket(client, name)?)
-            || (!is_volume && !export_has_ended(client, name))
+            || (!is_volume && may_use_export(client, name))
         {
             return Ok(());
         }
@@ -199,10 +208,15 @@ fn check_unused(volume: &VolumeInfo) -> Result<()> {
     Ok(())
 }
 
-/// Without the managers the answer is no, and is not waited for.
-fn export_has_ended(client: &Client, name: &str) -> bool {
-    let snapshot = || spell_out(client, name).ok()?.parse().ok();
-    client.is_ready() && snapshot().is_some_and(|it| client.lacks_export(&it))
+/// Without the managers the answer is yes, and is not waited for.
+fn may_use_export(client: &Client, name: &str) -> bool {
+    let snapshot = client.is_ready().then(|| spell_out(client, name).ok()?.parse().ok());
+    let Some(snapshot) = snapshot.flatten() else { return true };
+    let is_there = !client.lacks_export(&snapshot);
+    if is_there {
+        client.share_export(&snapshot);
+    }
+    is_there
 }
 
 /// The socket of a snapshot with a long name is called `@` and the snapshot's id.

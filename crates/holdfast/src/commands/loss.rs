@@ -49,8 +49,8 @@ pub struct AcceptLoss {
     // restored from an image. See journal/accepted-losses.md and docs/operating/operations.md.
     #[arg(long)]
     distrust_survivors: bool,
-    /// Accept no new loss, but let the copies be overwritten that have returned with newer writes since
-    /// this command or `holdfast trust-survivor` was last given.
+    /// Accept no new loss, but let the copies be overwritten that have returned with writes which
+    /// their groups have gone on without.
     // Lets a returned drive rejoin its group; there is no gain to measure. Off because it may hold
     // the only copy of saved writes. Give it once you have an image of the drive, or do not want
     // them. See journal/bug-overruled-drive-is-overwritten.md.

@@ -45,7 +45,7 @@ use clap::Subcommand;
 /// A flag of every long-running process.
 #[derive(clap::Args)]
 struct Metrics {
-    /// Serve Prometheus metrics at /metrics here. Anyone who can reach it sees names and figures.
+    /// Serve Prometheus metrics at /metrics here. Anyone who can reach it sees the figures, with volumes' ids for their names.
     // Gives Prometheus this process's figures; the cost of serving them was not measured alone. No
     // reason for the default is recorded, but the page needs no credential and names volumes. Turn
     // it on in production, at an address that tenants cannot reach. See journal/watching.md and

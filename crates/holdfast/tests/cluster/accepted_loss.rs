@@ -174,6 +174,7 @@ fn a_group_that_is_behind_waits_and_goes_on_from_the_copy_that_was_away() -> Res
     save(&mut disk, &noise(1, MIB))?;
     cluster.cut_servers(1)?;
     drives.iter().try_for_each(|drive| cluster.roll_back_drive(drive))?;
+    crate::gone_back::lose_the_marks(&mut cluster)?;
 
     let await_only = |cluster: &Cluster, words: &str| {
         eventually(&format!("status to say {words:?}"), || {

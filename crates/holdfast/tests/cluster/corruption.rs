@@ -483,11 +483,13 @@ fn a_drive_whose_newer_writes_are_given_up_first_brings_back_a_lost_block() -> R
     // Otherwise the last to die can drop the first, which then is no survivor.
     scene.cluster.freeze(&servers)?;
     scene.cluster.kill(&servers)?;
+    crate::gone_back::lose_the_marks(&mut scene.cluster)?;
     scene.cluster.roll_back_drive(&drives[0])?;
     scene.corrupt(0, &[LOST])?;
     scene.cluster.save_drive(&drives[2])?;
     drives[1..].iter().try_for_each(|drive| scene.cluster.wipe_drive(drive))?;
     scene.cluster.start(&servers)?;
+    crate::gone_back::confirm_the_map_from_one_drive(&scene.cluster)?;
     await_stalled_groups(&scene.cluster)?;
     eventually("the groups to go on", || {
         shell::attempt(&mut scene.cluster.command("trust-survivor --all --yes"))?;

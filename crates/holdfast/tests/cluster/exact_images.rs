@@ -157,3 +157,28 @@ fn an_import_resumes_its_own_volume_and_no_other() -> Result<()> {
     says(&cluster, &format!("{as_tenant}; {stop} || {repeat}"), "Wrote 2M")?;
     cluster.finish()
 }
+
+#[test]
+fn an_export_admits_nobody_between_its_readings_and_undoes_no_later_attach() -> Result<()> {
+    let cluster = with_image(MIB)?;
+    shell::run(&mut bash(&cluster, "$H volume import in.raw db; $H volume export db first.raw"))?;
+    assert!(json(&cluster, "volume show db")?["gateway"].is_null());
+    let intrude =
+        r#"copy; holdfast volume attach db >uri; qemu-io -f raw -c 'write 0 4k' "$(cat uri)" || :"#;
+    shell::run(&mut with_copy(&cluster, "export db out.raw", intrude)?)?;
+    shell::run(&mut bash(&cluster, r#"qemu-img compare in.raw "$(cat uri)""#))?;
+    cluster.finish()
+}
+
+#[test]
+fn snapshots_whose_names_begin_alike_get_different_serial_numbers() -> Result<()> {
+    let cluster = Cluster::up(one_drive_each())?;
+    cluster.run("volume create harrowgate-shop--db-log --size 1M")?;
+    let serial = |day| {
+        cluster.run(&format!("snapshot create harrowgate-shop--db-log@{day}"))?;
+        let disk = cluster.run(&format!("volume qemu-args harrowgate-shop--db-log@{day}"))?;
+        anyhow::Ok(disk.split_once("serial=").unwrap().1[..20].to_owned())
+    };
+    assert_ne!(serial("monday")?, serial("tuesday")?);
+    cluster.finish()
+}

@@ -163,9 +163,9 @@ fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() ->
     let address = claim_address()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     let local = cluster.volume("disk", "--size 64M")?;
-    let mut second = connect(&local)?;
-    save(&mut second, &noise(0, MIB))?;
+    save(&mut connect(&local)?, &noise(0, MIB))?;
     let mut first = connect(&format!("nbd://{address}/{}", local.export).parse()?)?;
+    let mut second = connect(&local)?;
     let write = |seed| Command::Write { offset: 0, data: noise(seed, BLOCK).into(), fua: true };
     rustix::net::sockopt::set_socket_recv_buffer_size(&first, BLOCK)?;
     first.submit(0, Command::Read { offset: BLOCK as u64, length: 256 << 10 });

@@ -66,6 +66,40 @@ fn the_hook_exports_a_snapshot_again_though_its_socket_is_left_over() -> Result<
     cluster.finish()
 }
 
+#[test]
+fn the_hook_lets_a_hypervisor_use_a_snapshot_that_was_exported_to_it() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 4M")?;
+    cluster.run("snapshot create disk@s")?;
+    let script = r#"export HOLDFAST_CREDENTIAL="$(echo "$3"/credentials/hypervisor-*.pem)"
+        echo "$1" | "$2" --cluster "$3/cluster.toml" libvirt-hook guest "$4" begin -"#;
+    for frontend in ["", "--vhost-user"] {
+        let xml = cluster.run(&format!("volume libvirt-xml disk@s {frontend}"))?;
+        for operation in ["prepare", "migrate"] {
+            let mut hook = Command::new("sh");
+            hook.args(["-c", script, "sh", &xml]).arg(spec().program).arg(cluster.dir());
+            shell::run(hook.arg(operation))?;
+        }
+    }
+    cluster.finish()
+}
+
+#[test]
+fn the_hook_shares_an_export_that_is_there_already() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 4M")?;
+    cluster.run("snapshot create disk@s")?;
+    let xml = cluster.run("volume libvirt-xml disk@s")?;
+    cluster.run("volume detach disk@s")?;
+    cluster.run("volume uri disk@s")?;
+    let is_shared =
+        || json(&cluster, "snapshot list disk").map(|it| it[0]["exports"][0]["shared"] == true);
+    ensure!(!is_shared()?);
+    run_hook(&cluster, "prepare", &xml, "cluster.toml")?;
+    ensure!(is_shared()?, "a copy that made the export would end it");
+    cluster.finish()
+}
+
 /// A migration's destination is a new process, of which no gateway has a note.
 #[test]
 fn a_domain_that_migrates_reads_its_own_snapshot_or_nothing() -> Result<()> {
@@ -350,4 +384,29 @@ fn libvirt_takes_a_guest_round_three_hosts_over_nbd_while_things_fail() -> Resul
 #[test]
 fn libvirt_takes_a_guest_round_three_hosts_over_vhost_user_while_things_fail() -> Result<()> {
     round_three_hosts("--vhost-user")
+}
+
+#[test]
+fn a_managed_save_is_restored_with_its_own_volume_and_with_no_namesake() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    for frontend in ["", "--vhost-user"] {
+        let cluster = Cluster::up(spec())?;
+        let domain = Domain::start(&cluster, 1, frontend)?;
+        let virsh = |arguments: &str| shell::run(&mut domain.hosts[0].virsh(arguments));
+        virsh("dumpxml guest --inactive")
+            .and_then(|it| Ok(fs::write(domain.root.path().join("kept.xml"), it)?))?;
+        virsh(&format!("define {}/kept.xml", domain.root.path().display()))?;
+        virsh("managedsave guest")?;
+        virsh("start guest")?;
+        domain.await_checks()?;
+        virsh("managedsave guest")?;
+        eventually("the delete", || cluster.run("volume delete disk").map(Some))?;
+        cluster.volume("disk", "--size 128M")?;
+        refused(&mut domain.hosts[0].virsh("start guest"), "has been deleted or renamed")?;
+        drop(domain);
+        cluster.finish()?;
+    }
+    Ok(())
 }

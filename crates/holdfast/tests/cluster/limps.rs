@@ -63,7 +63,8 @@ fn volume_slow_says_where_commits_waited() -> Result<()> {
         })
     };
     let drive = cluster.process("server2")?.drives.remove(0);
-    set_faults(&drive, Faults::slow(Duration::from_millis(30)))?;
+    // A commit waits for it twice, the second time for its seal.
+    set_faults(&drive, Faults::slow(Duration::from_millis(15)))?;
     let commit = commit_until("drive_us")?;
     assert!(commit["drive"].as_str().is_some_and(|it| it.starts_with("server2:")), "{commit}");
     set_faults(&drive, Faults::default())?;

@@ -153,9 +153,13 @@ fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
     cluster.cut_servers(1)?;
     cluster.wipe_drive(&drives[0])?;
     if is_an_image {
+        crate::gone_back::lose_the_marks(&mut cluster)?;
         cluster.roll_back_drive(&drives[1])?;
     }
     cluster.start(&["server1", "server2"])?;
+    if is_an_image {
+        crate::gone_back::confirm_the_map_from_one_drive(&cluster)?;
+    }
     await_stalled_groups(&cluster)?;
     // The command passes over a group that is being given its new member at that moment.
     eventually("the groups to go on", || {

@@ -18,6 +18,7 @@ mod exact_images;
 mod failover;
 mod flushes;
 mod gateway;
+mod gone_back;
 mod growth;
 mod guests;
 mod hung_drive;

@@ -258,6 +258,7 @@ fn drives_that_were_all_copied_at_rest_serve_after_the_command_that_status_gives
 fn originals_that_return_one_at_a_time_after_a_false_word_lose_nothing() -> Result<()> {
     let (mut cluster, copies) = with_old_copies()?;
     cluster.stop(&SERVERS)?;
+    crate::gone_back::lose_the_marks(&mut cluster)?;
     shell::run(cluster.command("drive adopt --newest").args(&copies))?;
     let clones = namesakes(&cluster, &copies)?;
     cluster.wait_healthy()?;
@@ -270,6 +271,32 @@ fn originals_that_return_one_at_a_time_after_a_false_word_lose_nothing() -> Resu
     eventually("status to lead back", || {
         let status = cluster.run("status")?;
         Ok(status.contains("`holdfast accept-loss --all --keep-old-data`").then_some(()))
+    })?;
+    cluster.run("accept-loss --all --keep-old-data --yes")?;
+    expect_newest(&cluster)?;
+    cluster.finish()
+}
+
+#[test]
+fn originals_that_return_together_stand_aside_until_an_operator_goes_back_to_them() -> Result<()> {
+    let (mut cluster, copies) = with_old_copies()?;
+    cluster.stop(&SERVERS)?;
+    shell::run(cluster.command("drive adopt --newest").args(&copies))?;
+    let mut remedies = Vec::new();
+    for _ in 0..2 {
+        let clones = namesakes(&cluster, &copies)?;
+        cluster.wait_healthy()?;
+        drop(clones);
+        cluster.start(&SERVERS)?;
+        let advice = |it: &PathBuf| remedy(&cluster, it, "saved on the copy is then lost");
+        remedies = cluster.drive_paths()?.iter().map(advice).collect::<Result<_>>()?;
+        cluster.stop(&SERVERS)?;
+    }
+    remedies.iter().try_for_each(|it| follow(&cluster, it))?;
+    cluster.start(&SERVERS)?;
+    eventually("status to lead back", || {
+        let are_up = cluster.status()?.drives.iter().all(|it| it.condition == "up");
+        Ok((are_up && cluster.run("status")?.contains("gives up every write")).then_some(()))
     })?;
     cluster.run("accept-loss --all --keep-old-data --yes")?;
     expect_newest(&cluster)?;

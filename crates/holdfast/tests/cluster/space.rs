@@ -142,6 +142,27 @@ fn trims_over_many_snapshots_stop_no_volume() -> Result<()> {
     cluster.finish()
 }
 
+#[test]
+fn unaligned_trims_work_on_full_drives() -> Result<()> {
+    let cluster = Cluster::up(Spec { drives_per_server: 1, drive_bytes: 64 << 20, ..spec() })?;
+    let (mut disk, mut data) = (connect(&cluster.volume("db", "--size 4M")?)?, noise(1, MIB));
+    save(&mut disk, &data)?;
+    data.resize(2 * MIB, 0);
+    let (mut hog, mut at) = (connect(&cluster.volume("hog", "--size 1G")?)?, 0);
+    for bytes in [MIB, BLOCK, BLOCK] {
+        while hog.write(at, noise(3, bytes)).is_ok() {
+            at += bytes as u64;
+        }
+    }
+    // None frees a block. The second half of them are where nothing was ever written.
+    for start in (3584..2 * MIB).step_by(8 * BLOCK) {
+        disk.call(Command::trim(start as u64, BLOCK as u32, false))?;
+        data[start..start + BLOCK].fill(0);
+    }
+    expect_at(&mut disk, 0, &data)?;
+    cluster.finish()
+}
+
 /// As `fstrim` does over a snapshot. Each trim hides a block and frees nothing.
 #[test]
 fn small_trims_on_a_full_drive_leave_room_to_trim_and_to_delete() -> Result<()> {

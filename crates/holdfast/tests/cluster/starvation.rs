@@ -245,6 +245,7 @@ fn clients_that_read_no_replies_share_one_allowance() -> Result<()> {
         let answered = || deaf.iter().filter(|it| is_answered(it)).count();
         eventually("replies", || Ok((answered() >= deaf.len().min(8)).then_some(())))?;
         save(&mut honest, &data)?;
+        connect(&uri).context("a handshake waits behind unread replies")?;
         thread::sleep(Duration::from_secs(1));
         ensure!(answered() <= 9, "the gateway holds {} replies of 32 MiB", answered());
         deaf.retain(|it| !is_answered(it));

@@ -54,7 +54,12 @@ fn a_reload_adds_swaps_and_closes_drives_and_a_bad_one_changes_nothing() -> Resu
         save(&mut disk, &data)?;
         has_only(&[&first])?;
     }
+    let user = fs::File::open(&two)?;
+    user.lock()?;
     reload(format!("drive = [{one:?}, {two:?}]"))?;
+    eventually("the refusal", || Ok(cluster.run("status")?.contains("is locked").then_some(())))?;
+    drop(user);
+    server.signal(Signal::HUP)?;
     has_only(&[&first, &second])?;
     fs::rename(&three, &two)?;
     server.signal(Signal::HUP)?;

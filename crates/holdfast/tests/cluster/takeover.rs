@@ -120,3 +120,24 @@ fn from_a_reader_that_is_cut_off_together_with_its_primaries() -> Result<()> {
     drop(gateway);
     load.conclude(cluster).map(drop)
 }
+
+#[test]
+fn force_succeeds_only_once_the_gateway_or_the_groups_have_shut_the_guest_out() -> Result<()> {
+    let mut cluster = Cluster::up(crate::support::spec())?;
+    cluster.volume("heard", "--size 4M")?;
+    cluster.volume("unheard", "--size 4M")?;
+    let servers = cluster.having(holdfast_campaign::Role::Server)?;
+    cluster.kill(&servers)?;
+    cluster.run("volume detach heard --force")?;
+    cluster.kill(&["gateway1"])?;
+    crate::support::refused(
+        &mut cluster.command("volume detach unheard --force"),
+        "can write until",
+    )?;
+    cluster.start(&servers)?;
+    holdfast_campaign::eventually("the fences", || {
+        cluster.run("gateway evacuate gateway1").map(Some)
+    })?;
+    cluster.start(&["gateway1"])?;
+    cluster.finish()
+}

@@ -83,8 +83,8 @@ fn commits_and_empty_flushes_make_only_the_system_calls_of_their_messages() -> R
     let commit = calls.least(|| save(&mut disk, &block))?;
     let flush = calls.least(|| Ok(disk.flush()?))?;
     println!("a commit makes {commit} system calls, and an empty flush {flush}");
-    // Two requests and six messages, and on three drives the data and the journal.
-    assert!((1..=(2 + 6) * MESSAGE + 3 * 2).contains(&commit));
+    // Two requests and six messages, and on three drives the data, the journal and the seal.
+    assert!((1..=(2 + 6) * MESSAGE + 3 * 3).contains(&commit));
     // One request, and at most a check's six messages.
     assert!((1..=(1 + 6) * MESSAGE).contains(&flush));
     cluster.finish()

@@ -197,6 +197,8 @@ impl StandIn {
         let enrolments = self.unenrolled.iter().map(|&drive| Enrolment {
             medium: Default::default(),
             is_duplicate: false,
+            starter: Default::default(),
+            past: Default::default(),
             map_versions: Default::default(),
             nonce: 0,
             server: format!("server{}", self.number),
@@ -240,6 +242,7 @@ impl StandIn {
             },
         };
         let describe = |&drive: &DriveId| DriveReport {
+            start: Default::default(),
             blocks_beyond: 0,
             arrival: None,
             slot: drive.to_string(),
@@ -254,6 +257,7 @@ impl StandIn {
             headroom: Default::default(),
             hiding_trims: Default::default(),
             shortage: Default::default(),
+            marks: Default::default(),
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())
                 .map(|route| copy(drive, route))

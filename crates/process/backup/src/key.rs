@@ -2,9 +2,7 @@
 //!
 //! Invariant: a derived key seals one message, so its nonce can be a constant.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -27,13 +25,8 @@ pub fn random<const N: usize>() -> [u8; N] {
 impl Key {
     /// Refuses to replace a file.
     pub fn create(path: &Path) -> Result<()> {
-        let write = || {
-            let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-            writeln!(file, "{}", hex::encode(random::<32>()))?;
-            file.sync_all()?;
-            File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
-        };
-        write().with_context(|| format!("cannot write a new key to {}", path.display()))
+        holdfast_trust::create_private(path, &(hex::encode(random::<32>()) + "\n"))
+            .with_context(|| format!("cannot write a new key to {}", path.display()))
     }
 
     pub fn load(path: &Path) -> Result<Self> {

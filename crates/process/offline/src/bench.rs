@@ -179,7 +179,7 @@ impl<'a> Guest<'a> {
             load,
             timings,
             device_bytes_per_guest_byte: per_write(|stats| stats.device_blocks()),
-            of_which_journal: per_write(|stats| stats.journal_blocks),
+            of_which_journal: per_write(|stats| stats.journal_blocks + stats.seal_blocks),
             of_which_index: per_write(|stats| stats.index_blocks),
             of_which_compaction: per_write(|stats| stats.compaction_blocks),
             requests_per_write: per_write(|stats| stats.write_requests),

@@ -138,6 +138,7 @@ fn write_of(count: u16) -> Message {
     let stream = StreamId { group: GroupId(1), volume, claim: Claim::default(), number: 1 };
     Message::ToPrimary(ToPrimary {
         drive: DriveId(1),
+        start: Default::default(),
         stream,
         request: Request::Write(write),
         permit: None,

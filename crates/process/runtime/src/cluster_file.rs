@@ -3,11 +3,10 @@
 //! Invariant: it holds secrets, so only its owner can read it, and neither logs nor errors quote it.
 //! The cluster's id is made from its checksum key, so peers that agree on the id have the same key.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -195,13 +194,9 @@ impl ClusterFile {
     /// Writes it durably. An existing file is never replaced: its checksum key may be the only one.
     pub fn create(&self, path: &Path) -> Result<(), ClusterFileError> {
         let text = toml::to_string(self).expect("a cluster file is plain TOML");
-        let write = || {
-            let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-            write!(file, "# Keep this secret, and keep a copy: the drives need its key.\n{text}")?;
-            file.sync_all()?;
-            std::path::absolute(path)?.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
-        };
-        write().map_err(|cause| ClusterFileError::Unwritable { path: path.into(), cause })
+        let text = format!("# Keep this secret, and keep a copy: the drives need its key.\n{text}");
+        holdfast_trust::create_private(path, &text)
+            .map_err(|cause| ClusterFileError::Unwritable { path: path.into(), cause })
     }
 
     pub fn checksum_key(&self) -> ChecksumKey {

@@ -5,14 +5,14 @@
 //! Invariant: no drive keeps the others out of service for long, and one that cannot be opened is
 //! tried again for as long as waiting may help.
 
-use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Weak;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{env, fs, io, process, thread};
 
-use holdfast_drive::{AccessError, Drive, Kind, blocking};
+use holdfast_drive::{AccessError, Drive, Kind, Names, blocking};
 use holdfast_store::{Identify, Label, OpenError};
 
 use crate::Log;
@@ -27,12 +27,19 @@ const JUST_APPEARED: Duration = Duration::from_secs(5);
 
 pub type OpenDrive = Box<dyn Drive + Send>;
 /// With the names of its medium.
-pub type Opened = Result<(OpenDrive, BTreeSet<String>), AccessError>;
+pub type Opened = Result<(OpenDrive, Names), AccessError>;
+
+#[derive(Clone, Copy)]
+pub struct How {
+    pub kind: Kind,
+    /// The server's.
+    pub ip: IpAddr,
+}
 
 /// What has come of opening each drive so far, and where any later news of it arrives.
-pub fn open_drives(paths: &[PathBuf], kind: Kind) -> Vec<(Opened, Receiver<Opened>)> {
+pub fn open_drives(paths: &[PathBuf], how: How) -> Vec<(Opened, Receiver<Opened>)> {
     let deadline = Instant::now() + OPEN_LIMIT;
-    let begin = |path: &PathBuf| (path.clone(), begin_opening(path.clone(), kind));
+    let begin = |path: &PathBuf| (path.clone(), begin_opening(path.clone(), how));
     let finish = |(path, receiver): (PathBuf, Receiver<_>)| {
         let error = io::ErrorKind::TimedOut.into();
         let opened = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()));
@@ -42,15 +49,15 @@ pub fn open_drives(paths: &[PathBuf], kind: Kind) -> Vec<(Opened, Receiver<Opene
     begun.into_iter().map(finish).collect()
 }
 
-pub fn begin_opening(path: PathBuf, kind: Kind) -> Receiver<Opened> {
+pub fn begin_opening(path: PathBuf, how: How) -> Receiver<Opened> {
     let (sender, receiver) = mpsc::channel();
-    thread::spawn(move || keep_trying(&path, kind, &sender));
+    thread::spawn(move || keep_trying(&path, how, &sender));
     receiver
 }
 
 /// Lets go of a drive that is not for this server, so that `drive format` or `drive adopt` can have it, and
 /// sends it back once its superblock has changed. It watches only while the server lists that path.
-pub fn await_change(path: Weak<Path>, kind: Kind, mut drive: OpenDrive) -> Receiver<Opened> {
+pub fn await_change(path: Weak<Path>, how: How, mut drive: OpenDrive) -> Receiver<Opened> {
     let (news, receiver) = mpsc::channel();
     thread::spawn(move || {
         crate::workers::unpin();
@@ -59,7 +66,7 @@ pub fn await_change(path: Weak<Path>, kind: Kind, mut drive: OpenDrive) -> Recei
         loop {
             let watched = path.upgrade()?.to_path_buf();
             pause(&watched);
-            if let Ok((mut drive, medium)) = open(&path.upgrade()?, kind)
+            if let Ok((mut drive, medium)) = open(&path.upgrade()?, how)
                 && identify(&mut drive) != declined
             {
                 return news.send(Ok((drive, medium))).ok();
@@ -69,8 +76,8 @@ pub fn await_change(path: Weak<Path>, kind: Kind, mut drive: OpenDrive) -> Recei
     receiver
 }
 
-fn open(path: &Path, kind: Kind) -> Opened {
-    Ok((holdfast_drive::open(path, kind)?, holdfast_drive::medium_names(path)?))
+fn open(path: &Path, how: How) -> Opened {
+    Ok((holdfast_drive::open(path, how.kind)?, Names::of(path, how.ip)?))
 }
 
 fn identify(drive: &mut OpenDrive) -> Result<Label, OpenError> {
@@ -79,11 +86,11 @@ fn identify(drive: &mut OpenDrive) -> Result<Label, OpenError> {
 }
 
 /// Sends each outcome that differs from the last. A drive that is locked is somebody else's, and is not
-/// taken from under them.
-fn keep_trying(path: &Path, kind: Kind, news: &Sender<Opened>) {
+/// taken from under them. Only a reload tries it again.
+fn keep_trying(path: &Path, how: How, news: &Sender<Opened>) {
     let (mut last_error, mut is_late) = (None, false);
     loop {
-        let opened = open(path, kind);
+        let opened = open(path, how);
         is_late |= matches!(opened, Err(AccessError::Missing { .. }))
             || has_changed_within(fs::symlink_metadata(path), JUST_APPEARED);
         let may_yet_open = match &opened {

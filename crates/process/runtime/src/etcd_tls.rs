@@ -3,9 +3,8 @@
 //! Invariant: the authority's key is never stored, so nobody can make a second certificate. To add
 //! an address takes a new authority, which is trusted beside the earlier ones.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
+use std::io;
 use std::path::Path;
 
 use axum::http::Uri;
@@ -38,13 +37,7 @@ impl EtcdAccess {
 
     fn write(&self, folder: &Path, pems: [String; 3]) -> io::Result<()> {
         for (path, pem) in [&self.ca, &self.certificate, &self.key].into_iter().zip(pems) {
-            let path = folder.join(path);
-            fs::create_dir_all(path.with_file_name(""))?;
-            let mut options = File::options();
-            let mut file =
-                options.write(true).create(true).truncate(true).mode(0o600).open(path)?;
-            file.write_all(pem.as_bytes())?;
-            file.sync_all()?;
+            holdfast_trust::write_private(&folder.join(path), &pem).map_err(io::Error::other)?;
         }
         Ok(())
     }
@@ -61,4 +54,25 @@ fn generate(hosts: Vec<String>) -> Result<[String; 3], rcgen::Error> {
     holder.extended_key_usages = vec![ServerAuth, ClientAuth];
     let key = KeyPair::generate()?;
     Ok([authority.pem(), holder.signed_by(&key, &authority)?.pem(), key.serialize_pem()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So a kill or a full disk cannot take the earlier authorities.
+    #[test]
+    fn a_reissue_writes_nothing_in_place() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [ca, certificate, key] = ["ca", "certificate", "key"].map(|it| folder.path().join(it));
+        let access = EtcdAccess { endpoints: vec!["https://a".into()], ca, certificate, key };
+        access.issue_certificate(Path::new(""), vec!["a".into()])?;
+        let (old, before) = (fs::File::open(&access.ca)?, fs::read_to_string(&access.ca)?);
+        access.reissue_certificate()?;
+        assert_eq!(io::read_to_string(old)?, before);
+        assert!(
+            fs::read_to_string(&access.ca)?.strip_suffix(&before).is_some_and(|it| !it.is_empty())
+        );
+        Ok(())
+    }
 }

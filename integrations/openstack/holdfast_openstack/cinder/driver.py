@@ -25,8 +25,10 @@ from ..api import Json, path
 from ..attachments import Attachments, User
 from ..connection import PROTOCOL, Guest, address_of
 from ..snapshots import Snapshots, token
+from ..trust import Trust
 from . import connector as brick
 from . import existing, images, ownership
+from .attempts import Attempts
 from .existing import GIB
 from .limits import limits_of
 from .ownership import LABEL, TENANT_LABEL, identity
@@ -72,7 +74,9 @@ class Driver(driver.VolumeDriver):
         super().__init__(*args, **kwargs)
         options = self.configuration
         options.append_config_values(OPTIONS)
-        self._api = api.Api(options.holdfast_managers, options.holdfast_credential, options.holdfast_timeout)
+        trust = Trust(options.holdfast_credential, f"{cfg.CONF.state_path}/holdfast-revoked")
+        self._api = api.Api(options.holdfast_managers, trust, options.holdfast_timeout)
+        self._attempts = Attempts(self._api)
         self._attachments, self._snapshots = Attachments(self._api), Snapshots(self._api)
         self._gateway: str = options.holdfast_gateway
 
@@ -98,6 +102,7 @@ class Driver(driver.VolumeDriver):
         return dict(project)
 
     def _update_volume_stats(self) -> None:
+        self._api.learn_revocations()
         project = self._project()
         room, provisioned = project["room_bytes"], project["charged"]["size_bytes"]
         # A manager that has just started does not know. Too little makes the scheduler careful for a minute.
@@ -148,7 +153,7 @@ class Driver(driver.VolumeDriver):
             return ownership.give_back(self._api, volume)
         self._drop_source_snapshots(volume)
         try:
-            shown = self._api.get(path("volumes", volume.name))
+            shown = self._attempts.undo_failed(volume)
             if LABEL not in shown["labels"]:
                 raise api.Conflict(f"it lacks the label {LABEL}, so it may not be Cinder's; use `cinder unmanage`")
             looking = self._attachments.release_leftovers(shown)
@@ -210,7 +215,7 @@ class Driver(driver.VolumeDriver):
         return False
 
     def revert_to_snapshot(self, context: Any, volume: objects.Volume, snapshot: objects.Snapshot) -> None:
-        looking = self._attachments.release_leftovers(self._api.get(path("volumes", volume.name)))
+        looking = self._attachments.release_leftovers(self._attempts.undo_failed(volume))
         rollback = path("volumes", volume.name, "snapshots", snapshot_name(snapshot), "rollback")
         looking.post(rollback, purge=self.configuration.holdfast_purge, token=secrets.randbits(64))
 
@@ -249,17 +254,12 @@ class Driver(driver.VolumeDriver):
     # Attachments
 
     def initialize_connection(self, volume: objects.Volume, connector: Json) -> Json:
-        user, shown = self._user(connector), self._api.get(path("volumes", volume.name))
-        serial = identity(volume)["serial"]
-        if shown["serial"] != serial and not shown["attachments"]:
-            # It has come from another back end, under another id.
-            self._api.post(path("volumes", volume.name, "settings"), serial=serial)
-        with contextlib.ExitStack() as undo:
-            if not any(map(user.has, shown["attachments"])):
-                # Cinder does not end a connection that it failed to make.
-                undo.callback(self._attachments.release, volume.name, user)
-            uri = self._attachments.attach(volume.name, user)
-            undo.pop_all()
+        user, serial = self._user(connector), identity(volume)["serial"]
+        with self._attempts.noted(volume, user) as shown:
+            if shown["serial"] != serial and not shown["attachments"]:
+                # It has come from another back end, under another id.
+                self._api.post(path("volumes", volume.name, "settings"), serial=serial)
+            uri = self._attachments.attach(volume.name, user, (connector.get(PROTOCOL) or {}).get("evacuates", False))
         return {"driver_volume_type": PROTOCOL, "data": {**address_of(uri), "volume_id": volume.id, "discard": True}}
 
     def terminate_connection(self, volume: objects.Volume, connector: Json | None, **kwargs: Any) -> None:
@@ -391,12 +391,13 @@ class Driver(driver.VolumeDriver):
         if renamed := self._api.find(path("volumes", volume.name)):
             return renamed
         shown = existing.find(self._api, reference, "volumes")
-        if reason := existing.obstacle(shown):
+        if reason := existing.obstacle(shown, ownership.owner(shown)):
             raise exception.ManageExistingInvalidReference(existing_ref=reference, reason=reason)
         return shown
 
     def unmanage(self, volume: objects.Volume) -> None:
         with contextlib.suppress(api.NotFound):
+            self._attempts.undo_failed(volume)
             ownership.unlabel(self._api, volume)
 
     def get_manageable_volumes(self, cinder_volumes: Any, *paging: Any) -> list[Json]:
@@ -410,8 +411,8 @@ class Driver(driver.VolumeDriver):
 
     def _existing_snapshot(self, snapshot: objects.Snapshot, reference: Mapping[str, str]) -> Json:
         shown = existing.find(self._api, reference, "volumes", snapshot.volume_name, "snapshots")
-        if other_records(snapshot, shown["name"]):
-            raise exception.ManageExistingInvalidReference(existing_ref=reference, reason="already managed")
+        if reason := existing.snapshot_obstacle(shown, bool(other_records(snapshot, shown["name"]))):
+            raise exception.ManageExistingInvalidReference(existing_ref=reference, reason=reason)
         return shown
 
     def unmanage_snapshot(self, snapshot: objects.Snapshot) -> None:

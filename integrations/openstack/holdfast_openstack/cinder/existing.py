@@ -1,14 +1,21 @@
 """Finds the volumes and snapshots that Cinder may take over."""
 
+import re
 from collections.abc import Mapping
 from typing import Any
 
 from cinder import exception
 
 from ..api import Api, Json, path
-from .ownership import LABEL
+from .ownership import owner
 
 GIB = 1 << 30
+# What deletes snapshots unasked, and the names that it gives them. A snapshot's name never changes.
+PASSING = {
+    "its schedule": r"auto-\d{8}T\d{6}Z",
+    "a later backup": "backup-(stream-[0-9a-f]{16}|[0-9a-f]{8}-([0-9a-f]{8}){1,2})",
+    "the driver": "(clone|upload)-[0-9a-f-]{36}",
+}
 
 
 def gibibytes(shown: Json) -> int:
@@ -26,16 +33,26 @@ def find(api: Api, reference: Mapping[str, str], *collection: str) -> Json:
     return shown
 
 
-def obstacle(volume: Json) -> str | None:
-    if LABEL in volume["labels"]:
+def obstacle(volume: Json, cinder_id: str | None) -> str | None:
+    if cinder_id:
         return "already managed"
     if volume["attachments"]:
         return f"it is attached to gateway {volume['gateway']}; run `holdfast volume detach {volume['name']}`"
     return None
 
 
+def snapshot_obstacle(snapshot: Json, is_managed: bool) -> str | None:
+    if is_managed:
+        return "already managed"
+    for deleter, names in PASSING.items():
+        if re.fullmatch(names, snapshot["name"], re.IGNORECASE):
+            return f"{deleter} will delete it; make a volume of it with `holdfast volume clone`, and manage that"
+    return None if snapshot["state"] == "ready" else f"it is {snapshot['state']}"
+
+
 def volumes(api: Api) -> list[Json]:
-    return [_entry(it, obstacle(it), it["labels"].get(LABEL)) for it in api.pages("volumes", "name")]
+    owned = ((it, owner(it)) for it in api.pages("volumes", "name"))
+    return [_entry(it, obstacle(it, cinder_id), cinder_id) for it, cinder_id in owned]
 
 
 def snapshots(api: Api, managed: Mapping[tuple[str, str], str]) -> list[Json]:
@@ -43,7 +60,7 @@ def snapshots(api: Api, managed: Mapping[tuple[str, str], str]) -> list[Json]:
     entries = []
     for it in api.pages("snapshots", "volume"):
         known = managed.get((it["volume"], it["name"]))
-        reason = "already managed" if known else None if it["state"] == "ready" else f"it is {it['state']}"
+        reason = snapshot_obstacle(it, bool(known))
         entries.append(_entry(it, reason, known) | {"source_reference": {"source-name": it["volume"]}})
     return entries
 

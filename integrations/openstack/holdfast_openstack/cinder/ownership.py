@@ -4,10 +4,12 @@ Invariant: a name proves nothing. A volume is Cinder's if it has the driver's la
 taken over by a `cinder manage` that Cinder has recorded as finished.
 """
 
+import contextlib
 import json
 import logging
+import re
 
-from cinder import objects
+from cinder import context, exception, objects
 
 from ..api import Api, Conflict, Json, path
 
@@ -25,6 +27,17 @@ def identity(volume: objects.Volume) -> Json:
     id = original if kind == "target" else volume.id
     # Nova gives the id as the serial number, and virtio shows 20 characters of it.
     return {"serial": id[:20], "labels": {LABEL: id, TENANT_LABEL: volume.project_id}}
+
+
+def owner(shown: Json) -> str | None:
+    """The id of the record that stands for this volume. A label outlasts its record, in the trash and in backups."""
+    # A migration's temporary record is found by the name, and the record that has taken its place by the label.
+    ids = [shown["labels"].get(LABEL), *re.findall("[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}", shown["name"])]
+    for id in ids if LABEL in shown["labels"] else []:
+        with contextlib.suppress(exception.VolumeNotFound):
+            if objects.Volume.get_by_id(context.get_admin_context(), id).name == shown["name"]:
+                return str(id)
+    return None
 
 
 def begin_adoption(volume: objects.Volume, shown: Json) -> None:

@@ -7,6 +7,7 @@ from typing import Any
 
 from lxml import etree
 from nova import exception, objects
+from nova.compute import task_states
 from nova.virt.libvirt import config, driver, migration
 from nova.virt.libvirt.volume import volume
 from oslo_config import cfg
@@ -33,6 +34,15 @@ def is_ours(connection_info: Json) -> bool:
 
 def shares_memory(flavor: objects.Flavor) -> bool:
     return bool(strutils.bool_from_string(flavor.extra_specs.get(VHOST_USER, False), strict=True))
+
+
+def guest_of(instance: objects.Instance) -> Guest:
+    return {
+        "gateway": cfg.CONF.holdfast.gateway or cfg.CONF.host,
+        "instance": instance.uuid,
+        # To Nova, an evacuation is a rebuild on another host.
+        "evacuates": instance.task_state in task_states.rebuild_states and instance.host != cfg.CONF.host,
+    }
 
 
 class VolumeDriver(volume.LibvirtBaseVolumeDriver):
@@ -85,8 +95,7 @@ class Driver(driver.LibvirtDriver):
             raise exception.InternalError("Holdfast needs libvirt 9.2 or later, which can reconnect to a gateway")
 
     def get_volume_connector(self, instance: objects.Instance) -> Json:
-        guest: Guest = {"gateway": cfg.CONF.holdfast.gateway or cfg.CONF.host, "instance": instance.uuid}
-        return {**super().get_volume_connector(instance), PROTOCOL: guest}
+        return {**super().get_volume_connector(instance), PROTOCOL: guest_of(instance)}
 
     def extend_volume(
         self, context: Any, connection_info: Json, instance: objects.Instance, requested_size: int

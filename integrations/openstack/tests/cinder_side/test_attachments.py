@@ -2,13 +2,15 @@
 
 import time
 
+import nbd
 import pytest
-from cinder import exception
+from cinder import exception, objects
 from holdfast_openstack import api
+from holdfast_openstack.connection import address_of
 
 
-def nova(host, instance="vm"):
-    return {"host": f"hv{host}", "holdfast": {"gateway": f"gateway{host}", "instance": instance}}
+def nova(host, instance="vm", **more):
+    return {"host": f"hv{host}", "holdfast": {"gateway": f"gateway{host}", "instance": instance, **more}}
 
 
 def attached(cluster, volume):
@@ -103,11 +105,91 @@ def test_a_dead_host_loses_its_volumes_and_gets_no_more(cinder, cluster):
     cluster.run("local power-cut gateway3")
     try:
         cinder.driver.terminate_connection(volume, nova(3))
-        assert cluster.show(volume)["deposed"] == []
-        with cinder.open(volume, nova(2)) as guest:
+        with cinder.open(volume, nova(2, evacuates=True)) as guest:
             assert guest.get() == b"old"
+        assert cluster.show(volume)["deposed"] == []
         with pytest.raises(api.Unavailable, match="gateway gateway3 to serve"):
             cinder.new_driver(holdfast_timeout=7).initialize_connection(other, nova(3))
         assert attached(cluster, other) == []
     finally:
         cluster.run("local start")
+
+
+def test_a_detach_waits_for_a_silent_gateways_unflushed_writes(cinder, cluster):
+    volume, guest = cinder.volume(b"old"), nbd.NBD()
+    address = cinder.driver.initialize_connection(volume, nova(3))["data"]
+    guest.set_export_name(address["export"])
+    guest.connect_unix(address["socket"])
+    guest.pwrite(b"new".ljust(4096), 0)
+    generation = cluster.show(volume)["generation"]
+    cluster.kill("gateway3")
+    try:
+        cinder.driver.terminate_connection(volume, nova(3))
+        assert attached(cluster, volume) == [("gateway3", "releasing")]
+        for connector in (nova(2), nova(2, "other", evacuates=True)):
+            with pytest.raises(api.Conflict, match="waits for gateway gateway3"):
+                cinder.driver.initialize_connection(volume, connector)
+        with pytest.raises(exception.VolumeIsBusy):
+            cinder.driver.delete_volume(volume)
+    finally:
+        cluster.run("local start")
+    assert cinder.read(volume) == b"new"
+    assert generation in cluster.show(volume)["saved_generations"]
+
+
+def test_a_forced_detach_takes_the_volume_but_no_detach_forgets_its_guest(cinder, cluster):
+    cinder.driver.initialize_connection(volume := cinder.volume(), nova(3))
+    cluster.kill("gateway3")
+    try:
+        for connector in (None, nova(3)):
+            cinder.driver.terminate_connection(volume, connector)
+            shown = cluster.show(volume)
+            assert (shown["attachments"], [it["gateway"] for it in shown["deposed"]]) == ([], ["gateway3"])
+    finally:
+        cluster.run("local start")
+
+
+@pytest.fixture
+def attach_late(cinder, monkeypatch):
+    """The attach takes effect only after the driver has given up, and has found nothing to undo."""
+
+    def act(volume, connector):
+        ask, held = api._ask, []
+
+        def holding(*call):
+            if not call[3].endswith("/attach"):
+                return ask(*call)
+            held.append(call)
+            raise api.Error("it is late")
+
+        with monkeypatch.context() as patch, pytest.raises(api.Error, match="it is late"):
+            patch.setattr(api, "_ask", holding)
+            cinder.driver.initialize_connection(volume, connector)
+        return ask(*held[0])["attachments"][-1]
+
+    return act
+
+
+def test_an_attach_that_failed_and_landed_later_hinders_nothing(cinder, cluster, attach_late):
+    volume = cinder.volume()
+    attach_late(volume, nova(3, "other"))
+    cinder.driver.initialize_connection(volume, nova(2))
+    assert attached(cluster, volume) == [("gateway2", "active")]
+    attach_late(volume, nova(3))
+    cinder.driver.initialize_connection(volume, nova(1))
+    assert attached(cluster, volume) == [("gateway2", "active"), ("gateway1", "incoming")]
+    cinder.driver.terminate_connection(volume, None)
+    attach_late(volume, nova(3))
+    cinder.driver.delete_volume(volume)
+    assert volume.name not in cluster.run("volume list")
+
+
+def test_one_whose_address_another_driver_gave_out_is_kept(cinder, cluster, attach_late):
+    volume = cinder.volume()
+    address = address_of(attach_late(volume, nova(3))["uri"])
+    record = objects.VolumeAttachment(cinder.context, volume_id=volume.id, attach_status="attached")
+    record.create()
+    record.connection_info = dict(address)
+    record.save()
+    with pytest.raises(exception.VolumeIsBusy):
+        cinder.driver.delete_volume(volume)

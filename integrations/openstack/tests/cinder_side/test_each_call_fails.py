@@ -13,7 +13,7 @@ from typing import NamedTuple
 import pytest
 from cinder import exception, objects
 from cinder.volume import group_types
-from holdfast_openstack import api
+from holdfast_openstack import api, attachments
 from holdfast_openstack.api import path
 from oslo_utils import timeutils
 
@@ -151,6 +151,42 @@ def detach(s):
     return Case(attaching.undo, lambda: not s.show(s.volume)["attachments"], attaching.undo)
 
 
+def gateways(s):
+    return [it["gateway"] for it in s.show(s.volume)["attachments"]]
+
+
+def migrate(s):
+    s.driver.initialize_connection(s.volume, NOVA)
+    return Case(
+        lambda: s.driver.initialize_connection(s.volume, {"holdfast": {"gateway": "gateway1", "instance": "vm"}}),
+        lambda: gateways(s) == ["gateway2", "gateway1"],
+        lambda: s.driver.terminate_connection(s.volume, None),
+    )
+
+
+def on_a_dead_host(s):
+    s.api.post(path("volumes", s.volume.name, "attach"), **attachments.User.instance("gateway3", "vm")._asdict())
+
+
+def force_detach(s):
+    on_a_dead_host(s)
+
+    def act():
+        s.driver.terminate_connection(s.volume, None)
+
+    return Case(act, lambda: not gateways(s) and s.show(s.volume)["deposed"], act)
+
+
+def evacuate(s):
+    on_a_dead_host(s)
+    s.driver.terminate_connection(s.volume, {"holdfast": {"gateway": "gateway3", "instance": "vm"}})
+    return Case(
+        lambda: s.driver.initialize_connection(s.volume, {"holdfast": {**NOVA["holdfast"], "evacuates": True}}),
+        lambda: gateways(s) == ["gateway2"],
+        lambda: s.driver.terminate_connection(s.volume, None),
+    )
+
+
 def download(s):
     new = s.cinder.volume()
 
@@ -272,13 +308,11 @@ def outage(monkeypatch, first, takes_effect):
 
 
 OPERATIONS = [create, delete, extend, retype, transfer, snapshot, delete_snapshot, revert]
-OPERATIONS += [clone_snapshot, clone, attach, detach, download, upload, group_snapshot, delete_group, clone_group]
-OPERATIONS += [manage, give_back, unmanage]
+OPERATIONS += [clone_snapshot, clone, attach, detach, migrate, download, upload, group_snapshot, delete_group]
+OPERATIONS += [clone_group, manage, give_back, unmanage]
 
 
-@pytest.mark.parametrize("operation", OPERATIONS)
-def test_no_volume_is_lost_or_left_behind(cinder, glance, monkeypatch, operation):
-    scene = Scene(cinder, glance)
+def fail_each_call(scene, monkeypatch, operation):
     before = scene.inventory()
 
     def attempt(first, takes_effect, repeats):
@@ -303,3 +337,19 @@ def test_no_volume_is_lost_or_left_behind(cinder, glance, monkeypatch, operation
             attempt(first, True, False)
     assert first > 0
     assert scene.holds(scene.volume)
+
+
+@pytest.mark.parametrize("operation", OPERATIONS)
+def test_no_volume_is_lost_or_left_behind(cinder, glance, monkeypatch, operation):
+    fail_each_call(Scene(cinder, glance), monkeypatch, operation)
+
+
+@pytest.mark.parametrize("operation", [force_detach, evacuate])
+def test_nor_when_a_host_is_dead(cinder, cluster, glance, monkeypatch, operation):
+    scene = Scene(cinder, glance)
+    monkeypatch.setattr(attachments, "RESTART_SECONDS", 0)
+    cluster.run("local power-cut gateway3")
+    try:
+        fail_each_call(scene, monkeypatch, operation)
+    finally:
+        cluster.run("local start")

@@ -129,7 +129,8 @@ def test_a_group_is_snapshotted_and_cloned_at_one_instant_or_not_at_all(cinder, 
     assert [cinder.read(it) for it in clones] == [b"off", b"two", b"one"]
 
     cinder.driver.initialize_connection(volumes[2], {"host": "gateway3"})
-    with pytest.raises(api.Error, match="gateway"):
+    # Cinder leaves it `creating` after an error of any other kind.
+    with pytest.raises(exception.CinderException, match="gateway"):
         cinder.driver.create_group_snapshot(cinder.context, new(objects.GroupSnapshot), snapshots)
     assert [cluster.show(it)["snapshots"] for it in volumes] == [0, 0, 0]
 
@@ -174,6 +175,39 @@ def test_an_existing_volume_and_its_snapshot_are_taken_over_only_once(cinder, cl
     twice(driver.unmanage, volume)
     driver.manage_existing(again := cinder.record(), {"source-name": volume.name})
     assert cinder.read(again) == b"xxx"
+
+
+def test_a_snapshot_that_a_schedule_or_a_backup_will_delete_is_not_taken_over(cinder, cluster, tmp_path):
+    volume = cinder.volume(b"old")
+    cluster.run(f"snapshot schedule {volume.name} --every 1m --keep 9")
+    cluster.run(f"backup create {volume.name} --to file://{tmp_path}")
+    cluster.run(f"snapshot create {volume.name}@backup-nightly-20270109")
+    for _ in cinder.new_driver(holdfast_timeout=120)._api.polls("the schedule's first snapshot"):
+        names = [it["name"] for it in cluster.ask(f"snapshot list {volume.name}") if it["state"] == "ready"]
+        if len(names) >= 3:
+            break
+    listed = cinder.driver.get_manageable_snapshots([], *PAGING)
+    own = [it for it in listed if it["source_reference"] == {"source-name": volume.name}]
+    assert [it["reference"]["source-name"] for it in own if it["safe_to_manage"]] == ["backup-nightly-20270109"]
+    for name in set(names) - {"backup-nightly-20270109"}:
+        with pytest.raises(exception.ManageExistingInvalidReference, match="will delete it"):
+            cinder.driver.manage_existing_snapshot(cinder.snapshot_record(volume), {"source-name": name})
+    cinder.driver.delete_volume(volume)
+
+
+def test_a_label_without_its_record_does_not_bar_an_adoption(cinder, cluster):
+    deleted, living = cinder.volume(b"old"), cinder.volume()
+    cinder.new_driver(holdfast_purge=False).delete_volume(deleted)
+    deleted.destroy()
+    cluster.run(f"volume undelete {deleted.name}")
+    cluster.run(f"volume create restored --size 1G --project openstack --label openstack/volume={living.id}")
+    for name, data in [(deleted.name, b"old"), ("restored", bytes(3))]:
+        cinder.driver.manage_existing(record := cinder.record(), {"source-name": name})
+        assert cinder.read(record) == data
+    target = cinder.volume(migration_status=f"target:{living.id}")
+    for volume in (target, cinder.volume(_name_id=str(uuid.uuid4()))):
+        with pytest.raises(exception.ManageExistingInvalidReference, match="already managed"):
+            cinder.driver.manage_existing(cinder.record(), {"source-name": volume.name})
 
 
 def test_a_refused_adoption_leaves_the_volume_as_it_was(cinder, cluster):

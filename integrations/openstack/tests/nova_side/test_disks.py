@@ -65,3 +65,17 @@ def test_a_disk_has_the_printed_settings_also_once_it_is_read_back_or_migrated(c
 )
 def test_a_disk_that_needs_qemu_stays_on_nbd(need):
     assert disk({"socket": "/db.sock", "export": "db~1.2"}, True, **need).get("type") == "network"
+
+
+@pytest.mark.parametrize(
+    ("host", "task", "evacuates"),
+    [
+        ("dead", "rebuild_block_device_mapping", True),
+        (driver.cfg.CONF.host, "rebuild_block_device_mapping", False),
+        ("source", "migrating", False),
+        ("source", "resize_finish", False),
+        (None, "spawning", False),
+    ],
+)
+def test_only_an_evacuation_says_that_the_last_host_is_dead(host, task, evacuates):
+    assert driver.guest_of(SimpleNamespace(uuid="vm", host=host, task_state=task))["evacuates"] == evacuates

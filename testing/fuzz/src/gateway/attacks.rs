@@ -137,9 +137,11 @@ fn endless_false_complaints_move_a_primary_only_a_few_times() {
         configs(&intruder) - before
     };
     // Each of the three copies takes over four times. Two of them hand back after three of those.
-    let moves = complain_for_two_minutes();
-    assert!((1..=3 * 4 + 2 * 3).contains(&moves), "{moves} moves");
-    assert_eq!(complain_for_two_minutes(), 0);
+    // From then on, each primary leads for 12.8 s.
+    for most in [3 * 4 + 2 * 3 + 9, 10] {
+        let moves = complain_for_two_minutes();
+        assert!((1..=most).contains(&moves), "{moves} moves");
+    }
 }
 
 #[test]

@@ -84,7 +84,16 @@ impl Intruder {
             .unwrap();
         let needs_permit = !matches!(request, Request::Read { .. } | Request::Write(_));
         let permit = needs_permit.then(|| Box::new(signed));
-        (Endpoint::Shard(*shard), Message::ToPrimary(ToPrimary { drive, stream, request, permit }))
+        (
+            Endpoint::Shard(*shard),
+            Message::ToPrimary(ToPrimary {
+                drive,
+                start: Default::default(),
+                stream,
+                request,
+                permit,
+            }),
+        )
     }
 
     /// On a stream that has just opened.

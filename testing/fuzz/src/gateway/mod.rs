@@ -314,8 +314,13 @@ impl Intruder {
             .collect();
         for (drive, shard) in drives {
             if (Some(drive) == primary) != astray {
-                let message =
-                    ToPrimary { drive, stream, request: request.clone(), permit: permit.clone() };
+                let message = ToPrimary {
+                    drive,
+                    start: Default::default(),
+                    stream,
+                    request: request.clone(),
+                    permit: permit.clone(),
+                };
                 self.send(Endpoint::Shard(shard), Message::ToPrimary(message));
             }
         }

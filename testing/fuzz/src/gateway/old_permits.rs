@@ -439,6 +439,7 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
         let read = Read { extent: Extent { count: 256, ..first_block(db, 0) }, ..read(db, 0, &[]) };
         let message = Message::ToPrimary(ToPrimary {
             drive,
+            start: Default::default(),
             stream: StreamId { group, volume: db, claim: Claim::default(), number: 1 },
             request: Request::ReadSealed { read, shape: 0, attest: false, pass: pass.clone() },
             permit: Some(Box::new(signed.clone())),

@@ -12,7 +12,7 @@ mod fencing;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{
-    Block, ChecksumKey, DriveId, Epoch, Extent, GroupId, Payload, Version, VolumeId,
+    Block, ChecksumKey, Content, DriveId, Epoch, Extent, GroupId, Payload, Version, VolumeId,
 };
 use holdfast_map::{Endpoint, GroupRecord};
 use holdfast_wire::Message;
@@ -186,7 +186,12 @@ impl Auditor {
         };
         let sent = self.sent.entry(stream).or_default();
         let Some(position) = sent.iter().position(|(own, _)| *own == number) else { return };
+        let has_data = found.iter().any(|it| matches!(it.content, Content::Data { .. }));
         match merge.padding.merge(extent, &padded.bytes, found, merge.has_parents) {
+            // The end of a trim, in a block that reads as zeros already, is owed no data.
+            Ok(merged) if extent.count == 1 && !has_data && merged.iter().all(|&it| it == 0) => {
+                sent.remove(position);
+            }
             Ok(merged) => {
                 sent[position].1 = (extent, Payload::checksummed(key, extent, merged).checksums[0])
             }

@@ -47,6 +47,8 @@ pub struct Guest {
     pub flushes: u64,
     pub writes: u64,
     client: ClientId,
+    /// `None` while its handshake waits.
+    pub verdict: Option<Verdict>,
     connection: ConnectionId,
     unanswered: Option<(OpId, Request, Time)>,
     /// When the write was sent that has yet to be flushed.
@@ -58,7 +60,7 @@ impl Guest {
     /// `client` is its place among its lane's guests.
     pub fn connect(lane: &mut Lane, client: ClientId, volume: VolumeId) -> Self {
         let hello = Hello::local(volume, GuestId(volume.number().into()));
-        assert_eq!(lane.greet(client, hello), Some(Verdict::Admitted));
+        let verdict = lane.greet(client, hello);
         let mut history = History::new(volume.to_string(), volume.number().into());
         Self {
             connection: history.connect(),
@@ -73,10 +75,15 @@ impl Guest {
             flushes: 0,
             writes: 0,
             client,
+            verdict,
             unanswered: None,
             dirty_since: None,
             written: BTreeSet::new(),
         }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.verdict.inspect(|&it| assert_eq!(it, Verdict::Admitted)).is_some()
     }
 
     pub fn waiting_since(&self) -> Option<Time> {
@@ -89,7 +96,7 @@ impl Guest {
 
     /// Returns when it next wants to send something.
     pub fn act(&mut self, now: Time, mood: Mood, lane: &mut Lane, dice: &mut Dice) -> Option<Time> {
-        if self.unanswered.is_some() || mood == Mood::Resting {
+        if self.unanswered.is_some() || mood == Mood::Resting || !self.is_admitted() {
             return None;
         }
         if now < self.due {

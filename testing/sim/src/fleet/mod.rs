@@ -330,7 +330,9 @@ impl<'a> Story<'a> {
                 how: Attach { gateway, ..<_>::default() },
             }
         })?;
-        self.until("all are attached", |story| story.guests().count() == volumes)?;
+        self.until("all are attached", |story| {
+            story.guests().filter(|it| it.is_admitted()).count() == volumes
+        })?;
         self.until_status("the cluster has settled", |status| status.balanced)?;
         self.world.run_for(millis(2000));
         Ok(())

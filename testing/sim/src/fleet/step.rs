@@ -176,6 +176,9 @@ impl World {
         while let Some(event) = lane.poll_event() {
             if let holdfast_gateway::Event::Attached(volume) = event {
                 guests.push(Guest::connect(lane, ClientId(guests.len() as u64), volume.id));
+            } else if let holdfast_gateway::Event::Verdict(client, verdict) = event {
+                guests[client.0 as usize].verdict = Some(verdict);
+                due = Some(*now);
             }
         }
         while let Some(done) = lane.poll_completion() {

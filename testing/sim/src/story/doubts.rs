@@ -86,8 +86,9 @@ impl World<'_> {
 #[cfg(test)]
 mod tests {
     use holdfast_checker::{BLOCK, Extent};
-    use holdfast_drive::Drive;
     use holdfast_drive::sim::{Faults, Image};
+    use holdfast_drive::{Drive, SyncMethod};
+    use holdfast_store::SEAL_ADDRESSES;
     use holdfast_wire::control::DriveReport;
 
     use super::*;
@@ -126,11 +127,7 @@ mod tests {
         rotten: [usize; 2],
         late: &[usize],
     ) -> Result<(), Failure> {
-        rot_a_write(world, rotten, |world| {
-            await_the_answer(world)?;
-            world.cut_site(late);
-            Ok(())
-        })
+        harm_the_last_write(world, rotten.map(|slot| (slot, Harm::RotWithSeals)), late)
     }
 
     fn await_the_answer(world: &mut World) -> Result<(), Failure> {
@@ -143,29 +140,66 @@ mod tests {
         world.cut_power(late);
     }
 
+    /// Its seals rot too, so that those drives can only doubt it.
     fn rot_a_write(
         world: &mut World,
         rotten: [usize; 2],
         cut: impl FnOnce(&mut World) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
+        harm_a_write(world, rotten.map(|slot| (slot, Harm::RotWithSeals)), cut)
+    }
+
+    fn harm_the_last_write<const N: usize>(
+        world: &mut World,
+        harms: [(usize, Harm); N],
+        late: &[usize],
+    ) -> Result<(), Failure> {
+        harm_a_write(world, harms, |world| {
+            await_the_answer(world)?;
+            world.cut_site(late);
+            Ok(())
+        })
+    }
+
+    #[derive(Clone, Copy)]
+    enum Harm {
+        Rot,
+        RotWithSeals,
+        LostWithoutTrace,
+    }
+
+    fn harm_a_write<const N: usize>(
+        world: &mut World,
+        harms: [(usize, Harm); N],
+        cut: impl FnOnce(&mut World) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         world.quiesce()?;
         world.run_for(millis(3000))?;
-        let before = rotten.map(|slot| world.slots[slot].drive.image().clone());
+        let before = harms.map(|(slot, _)| world.slots[slot].drive.image().clone());
         let offset = world.disks[0].workload.regions().next().unwrap().offset;
         let extent = Extent { offset, length: BLOCK };
         world.dictate(0, &[holdfast_checker::Request::Write { extent, fua: true }]);
         cut(world)?;
-        for (slot, before) in rotten.into_iter().zip(before) {
+        for ((slot, harm), before) in harms.into_iter().zip(before) {
             let store = Opened::new(&world.slots[slot].drive).unwrap().store;
             world.list_as_harmed(slot, store.identity().drive);
+            let mut image = world.slots[slot].drive.image().clone();
+            let rot = [if world.scenario.seed == ZEROS_SEED { 0 } else { 0xa5 }; BLOCK as usize];
+            let part = match world.scenario.seed % 2 {
+                0 => &store.layout().data,
+                _ => &store.layout().journal,
+            };
             for block in world.blocks_written_since(slot, &before) {
-                if store.layout().journal.contains(&block) == (world.scenario.seed % 2 == 1) {
-                    let mut image = world.slots[slot].drive.image().clone();
-                    let byte = if world.scenario.seed == ZEROS_SEED { 0 } else { 0xa5 };
-                    image.set_block(block, &[byte; BLOCK as usize]);
-                    world.slots[slot].drive.restore(image);
+                match harm {
+                    Harm::LostWithoutTrace => image.set_block(block, before.block(block)),
+                    Harm::RotWithSeals if SEAL_ADDRESSES.contains(&block) => {
+                        image.set_block(block, &rot)
+                    }
+                    _ if part.contains(&block) => image.set_block(block, &rot),
+                    _ => {}
                 }
             }
+            world.slots[slot].drive.restore(image);
         }
         Ok(())
     }
@@ -176,6 +210,74 @@ mod tests {
         assert!(world.group_in_doubt().is_some(), "the group has gone on without a saved write");
         late.iter().for_each(|&id| world.restore_power(id));
         world.quiesce()
+    }
+
+    #[test]
+    fn a_last_write_that_one_copy_loses_and_another_rots_is_kept_by_the_late_third() {
+        keeps_the_promises(|world, [a, b, c]| {
+            harm_the_last_write(world, [(a, Harm::LostWithoutTrace), (b, Harm::Rot)], &[c])?;
+            world.read_everything();
+            world.run_for(millis(20_000))?;
+            world.restore_power(c);
+            world.quiesce()
+        });
+    }
+
+    #[test]
+    fn a_last_write_that_rots_on_every_copy_never_reads_as_older() {
+        for seed in 0..4 {
+            let mut world = World::new(Scenario::draw(seed, Some(Profile::SharedTails)), None);
+            world.boot().unwrap();
+            world.write_everything();
+            let plot: Plot = |world, cast| {
+                harm_the_last_write(world, cast.map(|slot| (slot, Harm::Rot)), &[])?;
+                world.read_everything();
+                world.quiesce()
+            };
+            world.hatch(("directed", plot)).and_then(|()| world.judge()).unwrap();
+            assert_eq!(world.excuses.lost_blocks() > 0, seed % 2 == 0, "a record is rebuilt");
+        }
+    }
+
+    /// How many of these cuts under load leave a group waiting for its third copy.
+    fn waits(seeds: std::ops::Range<u64>, method: SyncMethod, spares_gateways: bool) -> usize {
+        let waits = |&seed: &u64| {
+            let scenario = Scenario::draw(seed, Some(Profile::SharedTails));
+            let mut world = World::new(Scenario { sync_method: method, ..scenario }, None);
+            world.boot().and_then(|()| world.await_balance()).and_then(|()| world.work()).unwrap();
+            let (dead, events) = (world.copies()[seed as usize % 3], world.dice.within(200..=800));
+            world.nemesis.guests_rest = false;
+            world.rush(events).unwrap();
+            match spares_gateways {
+                true => cut_only_the_servers(&mut world, dead),
+                false => world.cut_site(&[dead]),
+            }
+            world.quiesce().and_then(|()| world.judge()).unwrap();
+            world.excuses.used.contains_key(&Excuse::TailInDoubt)
+        };
+        seeds.filter(waits).count()
+    }
+
+    #[test]
+    fn a_cut_under_load_that_kills_one_drive_needs_no_operator() {
+        assert_eq!(
+            [SyncMethod::Barrier, SyncMethod::Fua].map(|it| waits(0..20, it, false)),
+            [0, 0]
+        );
+    }
+
+    #[test]
+    #[ignore = "the table in journal/sealing-the-last-write.md"]
+    fn how_often_a_group_waits() {
+        std::thread::scope(|scope| {
+            for method in [SyncMethod::Barrier, SyncMethod::Fua] {
+                for spared in [false, true] {
+                    scope.spawn(move || {
+                        println!("{method:?} {spared}: {}", waits(0..600, method, spared))
+                    });
+                }
+            }
+        });
     }
 
     #[test]

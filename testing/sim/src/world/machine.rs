@@ -41,6 +41,8 @@ pub struct Machine {
     pub meetings: holdfast_gateway::Meetings,
     /// A server may come back on another port.
     pub port: u16,
+    /// Of all its drives.
+    pub medium: holdfast_wire::control::Medium,
     pub cuts: u32,
     pub kills: u32,
     pub pauses: u32,
@@ -115,6 +117,7 @@ impl World<'_> {
             clock: Clock::draw(&mut self.dice, self.now, 0),
             memory: SimulatedHost::default(),
             port: 7000,
+            medium: Default::default(),
             cuts: 1,
             kills: 0,
             pauses: 0,

@@ -10,6 +10,7 @@ mod machine;
 mod network;
 mod process;
 mod releases;
+mod twins;
 
 use std::time::Duration;
 

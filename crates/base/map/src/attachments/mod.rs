@@ -7,13 +7,14 @@
 //!
 //! Invariant: the right to write passes only from the holder to its one successor, or by an operator's
 //! word, and an attachment that has ended never returns. A gateway has at most one live attachment.
-//! Without a holder there is none at all. `serial` rises with every change, so it names one state for ever.
+//! Without a holder there is none at all. `serial` rises with every change but of a ticket, so it names one state for ever.
 
 mod moves;
 mod orders;
 mod refusal;
 
 use holdfast_block::VolumeId;
+use holdfast_format::Since;
 pub use moves::Move;
 pub use refusal::Refusal;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,8 @@ pub struct Attachment {
     /// If release 1 made it, the term that was then current. That release's notes of guests name their
     /// terms, and a guest of any other had lost the volume.
     pub release_1_term: Option<u64>,
+    /// The last that its gateway has [given a new local client](Move::Admit).
+    pub ticket: Since<3, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +123,7 @@ impl Attachment {
             extensions: 0,
             refusals: 0,
             release_1_term: None,
+            ticket: Since(0),
         }
     }
 }

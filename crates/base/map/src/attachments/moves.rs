@@ -1,11 +1,11 @@
 //! What gateways do to a volume's attachments.
 //!
 //! Invariant: a move applies only to the state that its gateway saw, or, if it times an offer, to that
-//! offer. So a late or repeated one does nothing.
+//! offer. A ticket only rises. So a late or repeated one does nothing.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attachments, Leaving, Phase, Role, Successor};
+use super::{Attachment, Attachments, Leaving, Phase, Role, Successor};
 use crate::{AttachmentId, GatewayId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,12 +37,22 @@ pub enum Move {
     Extend { id: AttachmentId, since: u64, extensions: u32 },
     /// A `Yield` to a detach, by a holder that cannot say that it has no guest. It is listed as deposed.
     Abandon,
+    /// By the holder, for a new local client. It makes any earlier request to destroy the volume late. It holds
+    /// for any serial, and voids no other move.
+    Admit { id: AttachmentId, ticket: u64 },
 }
 
 impl Attachments {
     /// `None` if the move is out of date, or not this gateway's to make. `serial` is the one that it saw.
     pub fn after(&self, by: GatewayId, serial: u64, step: Move) -> Option<Self> {
         let (role, own) = self.at(by)?;
+        if let Move::Admit { id, ticket } = step {
+            let mut next = self.clone();
+            let is_news =
+                |it: &&mut Attachment| (it.id, it.gateway) == (id, by) && *it.ticket < ticket;
+            next.holder.as_mut().filter(is_news)?.ticket = ticket.into();
+            return Some(next);
+        }
         if serial != self.serial && !matches!(step, Move::Dismiss { .. } | Move::Extend { .. }) {
             return None;
         }

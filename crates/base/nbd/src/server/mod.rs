@@ -300,6 +300,10 @@ impl Session {
         self.bytes_in_flight + self.outbox.len() + self.awaited_bytes()
     }
 
+    pub fn is_in_handshake(&self) -> bool {
+        matches!(self.state, State::Negotiating(_) | State::Deciding(_))
+    }
+
     /// The length of the write whose payload is arriving, if there is one.
     pub fn awaited_bytes(&self) -> usize {
         if let State::AwaitingPayload(header) = &self.state { header.payload_bytes() } else { 0 }

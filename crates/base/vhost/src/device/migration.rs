@@ -58,7 +58,8 @@ impl Device {
             self.pulse = None;
             return Ok(());
         } else if self.pulse.is_none() {
-            self.pulse = Some(self.memory.watch()?);
+            let rings = self.queues.iter().filter_map(|it| Some(it.addresses?.used));
+            self.pulse = Some(self.memory.watch(rings)?);
         }
         self.queues.iter().try_for_each(Queue::repeat_interrupt)
     }

@@ -9,6 +9,7 @@ mod pulse;
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
@@ -37,6 +38,8 @@ pub struct Region {
     /// Where QEMU has it, which is how QEMU names the rings.
     start_in_qemu: u64,
     source: (Arc<File>, Range<u64>),
+    /// That file's, with its device.
+    inode: (u64, u64),
 }
 
 impl GuestMemoryRegion for Region {
@@ -101,11 +104,13 @@ impl Memory {
                 return Err(Error::Protocol("the guest has more than 8 TiB of memory"));
             }
             let mapping = Mapping::new(&file, mmap_offset, memory_size, &self.fuse)?;
+            let file = File::from(file);
             regions.push(Region {
+                inode: file.metadata().map(|it| (it.dev(), it.ino()))?,
                 mapping,
                 start: GuestAddress(guest_phys_addr),
                 start_in_qemu: user_addr,
-                source: (Arc::new(file.into()), mmap_offset..mmap_offset + memory_size),
+                source: (Arc::new(file), mmap_offset..mmap_offset + memory_size),
             });
         }
         regions.sort_by_key(|region| region.start);
@@ -114,8 +119,11 @@ impl Memory {
         Ok(())
     }
 
-    pub fn watch(&self) -> Result<Pulse, Error> {
-        let regions = vm_memory::GuestMemoryBackend::iter(&self.ram);
+    /// Only a file that holds one of the `rings` is known to be the guest's own. Others may write a device's.
+    pub fn watch(&self, rings: impl Iterator<Item = GuestAddress>) -> Result<Pulse, Error> {
+        use vm_memory::GuestMemoryBackend;
+        let own = Vec::from_iter(rings.filter_map(|at| Some(self.ram.find_region(at)?.inode)));
+        let regions = self.ram.iter().filter(|it| own.contains(&it.inode));
         Ok(Pulse::watch(regions.map(|it| it.source.clone()).collect())?)
     }
 

@@ -140,3 +140,34 @@ fn a_guest_that_was_paused_when_it_redialled_keeps_its_disk_once_the_log_has_bee
     rig.arrive();
     assert!(!rig.device.has_found_mark());
 }
+
+#[test]
+fn memory_that_a_device_shares_is_no_sign_of_life() {
+    let mut rig = Rig::running();
+    rig.offer([write(1)]);
+    rig.arrive();
+    // This one runs, and its memory is the first one's device.
+    let mut peer = Rig::running();
+    peer.offer([write(1)]);
+    let region = |at, file: &File| vhost::VhostUserMemoryRegionInfo {
+        guest_phys_addr: at,
+        memory_size: MEMORY_BYTES,
+        userspace_addr: (1 << 40) + at,
+        mmap_offset: 0,
+        mmap_handle: file.as_raw_fd(),
+    };
+    let table = [region(0, rig.client.memory()), region(1 << 36, peer.client.memory())];
+    obey(&mut rig.device, || rig.client.frontend.set_mem_table(&table));
+    rig.device.hold_back(true).unwrap();
+    let mut ticks = 1..30_000_u32;
+    for _ in 0..3 {
+        peer.arrive();
+        peer.device.hold_back(true).unwrap();
+        assert!(ticks.any(|tick| {
+            peer.client.driver.write(slot_address(0) + 1024, &tick.to_le_bytes());
+            thread::sleep(Duration::from_millis(10));
+            peer.life() == Life::Here
+        }));
+    }
+    assert_eq!(rig.life(), Life::MayNotHaveBegun);
+}

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId};
+use holdfast_format::Since;
 use holdfast_map::KnownVersions;
 use serde::{Deserialize, Serialize};
 
@@ -53,9 +54,40 @@ pub struct Enrolment {
     pub groups: Vec<GroupId>,
     /// As in [`super::DriveReport`].
     pub map_versions: KnownVersions,
+    #[serde(serialize_with = "Since::if_spoken")]
+    pub starter: Since<3, Starter>,
+    #[serde(serialize_with = "Since::if_spoken")]
+    pub past: Since<3, Past>,
 }
 
-/// Stands for a device or a file. Its bytes can be copied, but this is not copied with them.
+/// What tells two users of a drive's identity apart where their media have the same name. Each part may be unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Starter {
+    /// What the medium rests on. Unlike some of a medium's names, it is never copied with a disk.
+    pub footing: Option<Medium>,
+    /// A number that each opening of the drive draws when it first raises the count.
+    pub opening: Option<u64>,
+}
+
+impl Starter {
+    pub fn differs_from(self, other: Self) -> bool {
+        self.footing.zip(other.footing).is_some_and(|(own, other)| !own.is(other))
+            || self.opening.zip(other.opening).is_some_and(|(own, other)| own != other)
+    }
+}
+
+/// What a store has recorded about where it ran before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Past {
+    /// An operator has chosen it over any other with its identity. A server of release 2 gives no reason to doubt that.
+    #[default]
+    VouchedFor,
+    Recorded,
+    /// It is new, or is release 1's, or release 2 has taken an operator's word for it.
+    Unrecorded,
+}
+
+/// Stands for the names of a device or a file, or of what it rests on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Medium(pub u128);
 
@@ -79,8 +111,8 @@ impl Medium {
 pub enum Standing {
     #[default]
     Clear,
-    /// It is a duplicate, and some group cannot serve without its original. It must not count a start, which
-    /// would make that an old image.
+    /// It is a duplicate or is displaced, and some group cannot serve without the drive that made the last start. It
+    /// must not count a start, which would make that an old image.
     OriginalIsNeeded,
     /// It is no duplicate, but its last start was in another place. That one may have lacked its writes.
     Displaced,

@@ -1,7 +1,7 @@
 //! Between managers and the shards and lanes that they steer. Never on the I/O path.
 //!
 //! Invariant: every request can be repeated, to any manager, and the asker repeats it until it
-//! sees the effect. Managers keep nothing that matters outside etcd.
+//! sees the effect. Outside etcd, managers keep only the groups' marks.
 
 mod enrolment;
 mod lanes;
@@ -9,9 +9,10 @@ mod orders;
 mod reports;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_format::Since;
 use holdfast_map::{
-    AttachmentId, Grant, KnownVersions, MapReceipt, MapVersion, Proposal, Route, Signed,
-    VersionVector,
+    AttachmentId, Grant, KnownVersions, MapReceipt, MapVersion, ProgressMarks, Proposal, Route,
+    Signed, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +89,9 @@ pub enum FromManager {
         routes: Vec<Route>,
         /// As in [`Orders`].
         versions: VersionVector,
+        /// Of those groups.
+        #[serde(serialize_with = "Since::if_spoken")]
+        marks: Since<3, ProgressMarks>,
     },
     Orders(Orders),
     /// The config was still the current one in an etcd transaction that began after the request.
@@ -132,6 +136,9 @@ pub enum FromManager {
         nonce: u64,
         drive: DriveId,
         holder: Option<Holder>,
+        /// Of the groups that list the drive. The one manager that will enrol it may have missed reports.
+        #[serde(serialize_with = "Since::if_spoken")]
+        marks: Since<3, ProgressMarks>,
     },
     /// The answer to an enrolment that must not be counted. The text says why and what to do.
     NotEnrolled {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use holdfast_format::Since;
-use holdfast_map::KnownVersions;
+use holdfast_map::{KnownVersions, Start};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,7 @@ pub struct DriveReport {
     pub slot: String,
     /// Unknown until the store has opened.
     pub drive: Option<DriveId>,
+    pub start: Start,
     pub arrival: Option<Arrival>,
     pub state: DriveState,
     pub capacity_blocks: u64,
@@ -44,6 +45,9 @@ pub struct DriveReport {
     #[serde(serialize_with = "Since::if_spoken")]
     pub shortage: Since<3, Shortage>,
     pub copies: Vec<CopyReport>,
+    /// What its copies know to be saved: those that lead and serve, and those that have found it lacking in their groups.
+    #[serde(serialize_with = "Since::if_spoken")]
+    pub marks: Since<3, holdfast_map::ProgressMarks>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
     /// What a map must contain, or else it is old or a fork.
@@ -109,6 +113,32 @@ pub struct DriveCounters {
 }
 
 impl DriveReport {
+    /// Of a slot that speaks for no drive.
+    pub fn of_slot(slot: String, state: DriveState) -> Self {
+        Self {
+            slot,
+            drive: None,
+            start: Start::UNNAMED,
+            arrival: None,
+            state,
+            capacity_blocks: 0,
+            used_blocks: 0,
+            blocks_beyond: 0,
+            full: false,
+            headroom: Default::default(),
+            hiding_trims: Default::default(),
+            shortage: Default::default(),
+            marks: Default::default(),
+            copies: Vec::new(),
+            scrubbed_round: 0,
+            map_versions: Default::default(),
+            losses: Vec::new(),
+            disagreements: Vec::new(),
+            estranged: Vec::new(),
+            counters: DriveCounters::default(),
+        }
+    }
+
     /// As its copy of the group reports them.
     pub fn failed_readers(&self, group: GroupId) -> &[DriveId] {
         let at = self.copies.binary_search_by_key(&group, |copy| copy.group);

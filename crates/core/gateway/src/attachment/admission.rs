@@ -23,6 +23,8 @@ enum Decision {
     Wait,
     /// For the record to say that there is a client over TCP.
     Record,
+    /// A new local client of the holder's, which is admitted by its [ticket](super::tickets).
+    Ticket,
     Open {
         migrates: bool,
     },
@@ -51,7 +53,10 @@ impl Attachment {
             tracing::error!(volume = name, %error, "cannot look at a client's process");
             Refusal::Unidentified
         })?;
-        self.knocks.insert(id, Knock { hello, program, since: cx.now, awaits_record: false });
+        self.knocks.insert(
+            id,
+            Knock { hello, program, since: cx.now, awaits_record: false, ticket: None },
+        );
         Ok(())
     }
 
@@ -105,6 +110,15 @@ impl Attachment {
         match decision {
             Decision::Now(verdict) => return Some(verdict),
             Decision::Wait | Decision::Record => {}
+            Decision::Ticket => {
+                let recorded = self.recorded_ticket();
+                let ticket = knock.ticket.unwrap_or_else(|| self.tickets.issue(cx.now, recorded));
+                if self.tickets.admits(cx.now, recorded, ticket) {
+                    return Some(Verdict::Admitted);
+                }
+                self.knocks.insert(id, Knock { ticket: Some(ticket), ..knock });
+                self.wake_by(cx, ticket.waits_until);
+            }
             Decision::Open { migrates } => {
                 let refusals = self.grant.own().map_or(0, |it| it.1.refusals);
                 self.opener.get_or_insert(Opener { client: id, migrates, refusals });
@@ -115,10 +129,14 @@ impl Attachment {
                 if cx.now >= until {
                     return Some(Verdict::Refused(why));
                 }
-                cx.timers.wake_by(until, Sleeper::Attachment(self.id().volume), &mut self.alarm);
+                self.wake_by(cx, until);
             }
         }
         None
+    }
+
+    fn wake_by(&mut self, cx: &mut Context, at: Time) {
+        cx.timers.wake_by(at, Sleeper::Attachment(self.id().volume), &mut self.alarm);
     }
 
     /// Whether the name that a client has asked for means this disk to it, or else what it is told.
@@ -128,6 +146,11 @@ impl Attachment {
         let is_meant = match hello.asked {
             Asked::Alone(id) => id == present,
             Asked::Attachment(id) if id == present => true,
+            Asked::Attachment(id)
+                if self.is_named() && id == present.lasting(&self.grant.volume.name) =>
+            {
+                return Err(Verdict::Refused(Refusal::BareName));
+            }
             // The notes tell what a process on this host has had. Over TCP only the id can.
             Asked::Attachment(_) if needs_id => false,
             Asked::Attachment(id) if is_export => id.number == present.number,
@@ -169,7 +192,7 @@ impl Attachment {
         }
         let is_alone = |it: &Hello| matches!(it.asked, Asked::Alone(_));
         if self.clients.values().any(is_alone) {
-            return Decision::Obstacle(Refusal::BeingCopied);
+            return if is_alone(hello) { ADMIT } else { Decision::Obstacle(Refusal::BeingCopied) };
         } else if is_alone(hello) && self.is_in_use(cx, notes) {
             return Decision::Obstacle(Refusal::InUse);
         }
@@ -194,6 +217,11 @@ impl Attachment {
         };
         match decision {
             Decision::Now(Verdict::Admitted) if hello.guest().is_none() => Decision::Record,
+            Decision::Now(Verdict::Admitted)
+                if !self.state.is_successor() && cx.release >= Release::THREE =>
+            {
+                Decision::Ticket
+            }
             decision => decision,
         }
     }
@@ -210,10 +238,12 @@ impl Attachment {
 
     /// A client that cannot be known again passes for a redial only while no other guest is there.
     fn has_lookalike(&self, cx: &Context, notes: &Notes, knock: &Knock) -> bool {
+        let is_new_over_tcp = knock.program.is_none() && !self.remote.admits();
         let is_guest = |it: Note| match it.program {
             Program::Unseen => self.is_connected(it.guest),
             // It would be left unable to write.
-            Program::QemuTool => !self.remote.admits() && knock.program.is_none(),
+            Program::QemuTool => is_new_over_tcp,
+            Program::Other if is_new_over_tcp && self.is_connected(it.guest) => true,
             _ => it.may_migrate(),
         };
         matches!(knock.program, None | Some(Program::Unseen))

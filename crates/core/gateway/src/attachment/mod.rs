@@ -9,6 +9,7 @@ mod notes;
 mod remote;
 mod state;
 mod stays;
+mod tickets;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ pub use notes::{Notes, Past};
 use remote::RemoteUse;
 pub use state::{Access, Progress, State};
 use stays::Stays;
+use tickets::{Ticket, Tickets};
 
 /// This gateway's live attachment of one volume, or its export of a snapshot.
 pub struct Attachment {
@@ -36,6 +38,7 @@ pub struct Attachment {
     clients: BTreeMap<ClientId, Hello>,
     remote: RemoteUse,
     stays: Stays,
+    tickets: Tickets,
     /// When an offer last had a client, or was renewed.
     wanted_at: Time,
     /// It has admitted a client since it was last offered. A declaration is good for only one.
@@ -53,6 +56,7 @@ struct Knock {
     since: Time,
     /// Nothing holds it up but that the record has yet to say that there is a client over TCP.
     awaits_record: bool,
+    ticket: Option<Ticket>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +78,7 @@ impl Attachment {
             clients: BTreeMap::new(),
             remote: RemoteUse::found(grant.own().is_some_and(|it| it.1.has_remote_client)),
             stays: Stays::inherit(cx.now, &cx.config.timing, &grant.attachments),
+            tickets: Tickets::default(),
             wanted_at: cx.now,
             is_spent: false,
             alarm: Alarm::default(),
@@ -117,6 +122,10 @@ impl Attachment {
 
     fn role(&self) -> Role {
         self.grant.own().map_or(Role::Holder, |it| it.0)
+    }
+
+    fn recorded_ticket(&self) -> u64 {
+        self.grant.own().map_or(0, |it| *it.1.ticket)
     }
 
     pub fn is_named(&self) -> bool {

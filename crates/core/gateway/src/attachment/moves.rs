@@ -19,6 +19,9 @@ impl Attachment {
         has_parked_write: bool,
         Progress { written_at, is_ready_to_migrate, is_at_rest }: Progress,
     ) -> Option<Move> {
+        if let Some(ticket) = self.tickets.unrecorded(self.recorded_ticket()) {
+            return Some(Move::Admit { id: self.id(), ticket });
+        }
         let (record, timing) = (&self.grant.attachments, &cx.config.timing);
         let remote = self.remote.step(self.knocks.values().any(|it| it.awaits_record));
         let dismissal = || self.stays.dismissal(cx.now, timing, written_at);

@@ -16,8 +16,8 @@ mod steering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use holdfast_block::{Time, VolumeId};
-use holdfast_map::{AttachmentId, Endpoint, Grant, Route, ShardId, VolumeSpec};
+use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_map::{AttachmentId, Endpoint, Grant, Route, SavedReceipt, ShardId, VolumeSpec};
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;
@@ -26,6 +26,7 @@ use crate::attachment::{Access, Attachment, Notes};
 use crate::context::{Context, Rare};
 use crate::outlook::Outlook;
 use crate::relay::{ProxiedRequests, Visit};
+use crate::routes::SavedReceipts;
 use crate::scheduler::Scheduler;
 use crate::sealed::{Sealed, is_sealed_read};
 use crate::stream::Revocation;
@@ -146,6 +147,16 @@ impl Lane {
     /// Removes the regions that hold nothing. The rest stay for the next process. Drop the lane next.
     pub fn close(&mut self) {
         self.volumes.values_mut().for_each(|volume| volume.close(&mut self.cx));
+    }
+
+    /// For the lanes that follow a reload. A group may come twice.
+    pub fn saved_receipts(&self) -> impl Iterator<Item = (GroupId, SavedReceipt)> {
+        self.cx.routes.receipts()
+    }
+
+    /// Before its first message.
+    pub fn inherit_receipts(&mut self, receipts: SavedReceipts) {
+        self.cx.routes.inherited = receipts;
     }
 
     /// The last time that it was told.

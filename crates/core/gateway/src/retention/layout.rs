@@ -123,6 +123,9 @@ pub struct Descriptor {
 /// Set in a descriptor's word, it makes that a [`Part`].
 pub const STAGED: u64 = 1 << 63;
 
+/// Marks the data of a write whose client would be told of a want of space.
+pub const MAY_FAIL: u8 = 2;
+
 /// One slot's share of a staged write. Its word is [`STAGED`] and the write's number.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -133,6 +136,7 @@ pub struct Part {
     pub offset: U64,
     pub length: U32,
     pub layer: U32,
+    /// 0 for zeros, and 1 or [`MAY_FAIL`] for data. Releases 1 and 2 take those two alike.
     pub has_data: u8,
     pub index: U32,
 }

@@ -18,6 +18,8 @@ pub struct WholeWrite {
     /// Without any, it writes zeros.
     pub data: Option<Bytes>,
     pub layer: LayerId,
+    /// Its client would be told of a want of space, which ends the write wherever it has got to.
+    pub may_fail: bool,
 }
 
 /// Proof that a write is staged. Only [`unstage`](super::Retention::unstage) uses it up.
@@ -84,5 +86,6 @@ pub fn assemble(parts: Vec<FoundPart>) -> Option<WholeWrite> {
         bytes: start..start.checked_add(first.length.get().into())?,
         data: (first.has_data != 0).then(|| data.into()),
         layer: LayerId(first.layer.get()),
+        may_fail: first.has_data == layout::MAY_FAIL,
     })
 }

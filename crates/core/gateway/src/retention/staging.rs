@@ -38,7 +38,11 @@ impl Retention {
                 offset: write.bytes.start.into(),
                 length: ((write.bytes.end - write.bytes.start) as u32).into(),
                 layer: write.layer.0.into(),
-                has_data: write.data.is_some().into(),
+                has_data: match write.data {
+                    Some(_) if write.may_fail => layout::MAY_FAIL,
+                    Some(_) => 1,
+                    None => 0,
+                },
                 index: index.into(),
             };
             region.write(slot.data_offset(), bytes);

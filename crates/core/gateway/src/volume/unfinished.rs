@@ -58,7 +58,7 @@ impl UnfinishedWrites {
             missing: vec![write.bytes.clone()],
             tries_under_way: 0,
             may_have_begun,
-            is_given_up: false,
+            is_given_up: write.may_fail,
             is_awaited: false,
             client: Weak::new(),
         };
@@ -135,8 +135,9 @@ impl UnfinishedWrites {
             .for_each(|it| it.is_awaited |= it.may_have_begun && it.is_orphan());
     }
 
-    pub fn is_awaited_in(&self, bytes: &Range<u64>) -> bool {
-        self.overlapping(bytes).any(|it| it.is_awaited)
+    /// Whether something waits for a write there that must become whole.
+    pub fn is_owed_in(&self, bytes: &Range<u64>) -> bool {
+        self.overlapping(bytes).any(|it| it.is_awaited && !it.is_given_up)
     }
 
     /// The missing parts that are the gateway's to try: of writes that are awaited, and unless
@@ -173,6 +174,6 @@ impl Unfinished {
         let within =
             (bytes.start - self.bytes.start) as usize..(bytes.end - self.bytes.start) as usize;
         let data = self.has_data.then(|| retention.read_staged(&self.staged, within));
-        WholeWrite { bytes, data, layer: *self.layer }
+        WholeWrite { bytes, data, layer: *self.layer, may_fail: self.is_given_up }
     }
 }

@@ -213,3 +213,48 @@ fn a_list_may_only_name_a_grant_if_the_lane_has_it() {
     rig.ask(write(0, 7));
     assert_eq!(rig.ask(read(0)), filled(7));
 }
+
+fn idle_in_release_3() -> Rig {
+    let mut rig = Rig::unstarted(HERE, Limits::default());
+    rig.release = holdfast_format::Release::THREE;
+    rig.settle();
+    rig
+}
+
+#[test]
+fn a_new_client_is_recorded_before_it_is_greeted_and_a_redial_is_not() {
+    let mut rig = idle_in_release_3();
+    assert_eq!(rig.lane.greet(CLIENT, Hello::local(VOLUME, GUEST)), None);
+    let admit = Move::Admit { id: rig.id(), ticket: 1 };
+    assert_eq!((rig.obey(), rig.verdict(CLIENT)), (Some(admit), ADMITTED));
+    rig.kill();
+    rig.settle();
+    assert_eq!(rig.lane.greet(CLIENT, Hello::local(VOLUME, GUEST)), ADMITTED);
+    assert_eq!(step(&rig), None);
+    assert_eq!(rig.lane.greet(SECOND, Hello::local(VOLUME, NEWCOMER)), None);
+    assert_eq!(step(&rig), Some(Move::Admit { id: rig.id(), ticket: 2 }));
+}
+
+#[test]
+fn a_client_that_came_without_the_managers_is_recorded_before_the_volume_is_given_up() {
+    let mut rig = idle_in_release_3();
+    assert_eq!(rig.lane.greet(CLIENT, Hello::local(VOLUME, GUEST)), None);
+    rig.pass(1000);
+    assert_eq!((rig.verdict(CLIENT), rig.ask(write(0, 1))), (ADMITTED, DONE));
+    rig.leave(CLIENT);
+    assert_eq!(rig.lane.greet(SECOND, Hello::local(VOLUME, NEWCOMER)), ADMITTED);
+    rig.leave(SECOND);
+    rig.save();
+    rig.order(Attachments::detaching);
+    let admit = Move::Admit { id: rig.id(), ticket: 2 };
+    assert_eq!([rig.obey(), rig.obey()], [Some(admit), Some(Move::Yield)]);
+}
+
+#[test]
+fn a_lasting_id_is_refused_with_a_reason_beside_a_named_holder() {
+    let mut rig = idle_in_release_3();
+    rig.change_grant(|it| it.attachments.holder.as_mut().unwrap().name = Some("vm".into()));
+    let asked = Asked::Attachment(rig.id().lasting("db"));
+    let hello = Hello { asked, ..Hello::local(VOLUME, GUEST) };
+    assert_eq!(rig.lane.greet(CLIENT, hello), refused(Refusal::BareName));
+}

@@ -168,6 +168,17 @@ fn a_lost_answer_is_asked_for_again_though_others_keep_coming() {
 }
 
 #[test]
+fn a_request_names_the_latest_start_that_a_manager_has_told_of() {
+    let (mut rig, start) = (Rig::new(), holdfast_map::Start::number(7));
+    rig.groups[0].route.sites.iter_mut().for_each(|site| site.start = start);
+    rig.change_grant(|_| {});
+    rig.groups[0].cut_power();
+    rig.groups[0].frozen = true;
+    rig.settle();
+    assert_eq!(rig.groups[0].inbox[0].start, start);
+}
+
+#[test]
 fn a_new_stream_names_what_was_saved() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);

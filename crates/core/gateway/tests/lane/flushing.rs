@@ -198,16 +198,20 @@ fn fua_remote_and_write_through_writes_wait_until_durable() {
     rig.change_grant(|grant| grant.volume.cache = CacheMode::WriteThrough);
     let through = rig.begin(write(3, 4));
     rig.change_grant(|grant| grant.volume.cache = CacheMode::WriteBack);
-    // It comes last, because a local tool cannot write beside it.
+    rig.groups[0].report();
+    assert_eq!([fua, through].map(|tag| rig.answer(tag)), [None, None]);
+    rig.save();
+    assert_eq!([fua, through].map(|tag| rig.answer(tag)), [DONE, DONE]);
+
+    assert_eq!(rig.ask(write(2, 5)), DONE);
+    rig.leave(CLIENT);
     rig.open(ClientId(2), VOLUME, Origin::Remote);
-    let remote = rig.submit_as(ClientId(2), write(1, 2));
-    let remote_read = rig.submit_as(ClientId(2), read(2));
+    let tags = [write(1, 2), read(2)].map(|request| rig.submit_as(ClientId(2), request));
     rig.settle();
     rig.groups[0].report();
-    let tags = [fua, remote, through, remote_read];
-    assert_eq!(tags.map(|tag| rig.answer(tag)), [None, None, None, None]);
+    assert_eq!(tags.map(|tag| rig.answer(tag)), [None, None]);
     rig.save();
-    assert_eq!(tags.map(|tag| rig.answer(tag)), [DONE, DONE, DONE, filled(3)]);
+    assert_eq!(tags.map(|tag| rig.answer(tag)), [DONE, filled(5)]);
 }
 
 #[test]

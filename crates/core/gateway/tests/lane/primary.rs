@@ -81,6 +81,7 @@ impl Primary {
         let drives = [0, 1, 2].map(|copy| DriveId(u64::from(group) * 3 + copy));
         let site = |drive: DriveId| Site {
             drive,
+            start: Default::default(),
             rack: RackId(drive.0),
             shard: ShardId { server: ServerId(drive.0), index: 0 },
             address: ([127, 0, 0, 1], 1).into(),

@@ -185,3 +185,32 @@ fn a_bare_name_over_plain_tcp_opens_no_volume() {
         assert_eq!(rig.lane.greet(SECOND, hello), refused(Refusal::BareName));
     }
 }
+
+#[test]
+fn a_new_tcp_client_stops_no_local_writer() {
+    let mut rig = Rig::new();
+    rig.leave(CLIENT);
+    rig.host.set_program(GUEST, Program::Other);
+    rig.connect();
+    let hello = Hello::remote(rig.id());
+    assert_eq!(knock(&mut rig, hello), refused(Refusal::Connected));
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+}
+
+#[test]
+#[should_panic = "a write was done twice"]
+fn known_bug_a_redialling_client_repeats_its_write_over_anothers() {
+    let mut rig = Rig::new();
+    let twin = GuestId(9);
+    rig.host.set_program(twin, Program::QemuTool);
+    rig.open(SECOND, VOLUME, Origin::Local(twin));
+    rig.undelivered = Some(Vec::new());
+    rig.submit_as(SECOND, write(0, 1));
+    rig.settle();
+    rig.save();
+    rig.undelivered = None;
+    rig.restart();
+    assert_eq!((rig.ask(read(0)), rig.ask(write(0, 2))), (filled(1), DONE));
+    come_and_go(&mut rig, Origin::Local(twin), write(0, 1));
+    assert!(rig.ask(read(0)) == filled(2), "a write was done twice");
+}

@@ -565,6 +565,40 @@ fn without_a_reserve_only_the_requests_for_a_half_done_writes_bytes_wait() {
 }
 
 #[test]
+#[should_panic(expected = "the read waits for room")]
+fn known_bug_a_half_done_write_of_a_paused_guest_stops_reads_beyond_the_reserve() {
+    let mut rig = orphaned(true);
+    rig.groups[1].has_no_reserve = true;
+    assert!(read_at_last(&mut rig).is_some(), "the read waits for room");
+}
+
+fn read_at_last(rig: &mut Rig) -> Option<Result<Answer, Error>> {
+    let tag = rig.begin(read(FAR));
+    rig.groups[1].frozen = false;
+    for _ in 0..5 {
+        rig.pass(1000);
+        rig.save();
+    }
+    rig.answer(tag)
+}
+
+#[test]
+fn a_kill_does_not_make_a_write_that_may_fail_wait_for_room() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(across_groups(1)), DONE);
+    rig.save();
+    rig.groups[1].frozen = true;
+    rig.begin(across_groups(2));
+    rig.groups[1].inbox.clear();
+    rig.restart();
+    (rig.groups[1].full, rig.groups[1].has_no_reserve) = (true, true);
+    assert!(read_at_last(&mut rig) == filled(1), "the read waits for room");
+    rig.groups[1].full = false;
+    rig.restart();
+    assert!(read_at_last(&mut rig) == filled(1), "a block has changed without a write");
+}
+
+#[test]
 fn a_detach_does_not_discard_a_write_that_is_half_done() {
     let mut rig = orphaned(false);
     rig.leave(CLIENT);

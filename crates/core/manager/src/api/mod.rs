@@ -29,7 +29,7 @@ use holdfast_wire::notice::Serial;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-pub use crate::decide::names::{import_name, is_of_an_import};
+pub use crate::decide::names::{import_name, is_of_an_import, serial_for};
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
 pub use attachments::{Attach, AttachmentInfo, AttachmentState, GatewayInfo, Use, VisitorInfo};
 pub use jobs::{JobInfo, JobListing, JobRequest, JobState, NewJob};

@@ -15,6 +15,8 @@ use crate::mirror::{Mirror, VolumeRecord};
 
 /// Four for each snapshot that a volume may have, since layers that wait to be merged count too.
 const MOST_LAYERS: usize = 4000;
+/// They are in the volume's record, which is one value in etcd.
+const MOST_DEPOSED: usize = 256;
 
 pub fn check_name(name: &str, what: &str) -> Result<(), Error> {
     let sound = name.len() <= LONGEST_NAME
@@ -46,9 +48,31 @@ pub fn check_detached(map: &Mirror, volume: &VolumeRecord) -> Result<(), Error> 
     })
 }
 
-/// Asked before the gateway is given another attachment or export.
-pub fn check_room_at(map: &Mirror, gateway: GatewayId) -> Result<(), Error> {
-    map.has_room_for_a_grant(gateway).then_some(()).ok_or_else(|| {
+pub fn check_room_to_attach(
+    map: &Mirror,
+    volume: &VolumeRecord,
+    gateway: GatewayId,
+) -> Result<(), Error> {
+    let deposed = &volume.attachments.deposed;
+    if deposed.len() >= MOST_DEPOSED {
+        return Err(ErrorKind::Conflict.because(format!(
+            "{} guests that have lost {} may still be running. Stop them, or run `holdfast volume release {}` if \
+             that one has gone",
+            deposed.len(),
+            volume.spec.name,
+            deposed[0].id
+        )));
+    }
+    check_room_at(map, gateway, None)
+}
+
+/// Asked before the gateway is given another attachment, or an export of this project's.
+pub fn check_room_at(
+    map: &Mirror,
+    gateway: GatewayId,
+    exporter: Option<&str>,
+) -> Result<(), Error> {
+    map.has_room_for_a_grant(gateway, exporter).then_some(()).ok_or_else(|| {
         ErrorKind::Conflict.because(
             "that gateway has as many volumes and exports as a manager can list to it; detach some, \
              or use another gateway",

@@ -12,7 +12,7 @@ use crate::api::{
     Error, ErrorKind, JobRequest, NewClone, NewJob, NewVolume, ProjectRequest, Request, Response,
     SnapshotInfo, TrashRequest, VolumeInfo,
 };
-use crate::mirror::{Mirror, VolumeRecord};
+use crate::mirror::{Mirror, OrphanList, VolumeRecord};
 
 /// What a request is about.
 enum Target<'a> {
@@ -90,8 +90,6 @@ pub fn admit(project_id: &str, request: &mut Request) -> Result<(), Error> {
     named.filter(|it| *it != own).map_or(Ok(()), |other| Err(projects::no_such(other)))
 }
 
-/// A name such as `acme--db` is kept for the project before its last `--`, whether or not that exists. So no
-/// other tenant can take it, or learn that it is taken.
 fn check_new_name(own: &str, request: &Request) -> Result<(), Error> {
     let name = match request {
         Request::Create(NewVolume { name, .. })
@@ -102,12 +100,7 @@ fn check_new_name(own: &str, request: &Request) -> Result<(), Error> {
         | Request::Trash(TrashRequest::Undelete { name: Some(name), .. }) => name,
         _ => return Ok(()),
     };
-    match names::without_import_mark(name).rsplit_once("--") {
-        Some((project, _)) if project != own => Err(ErrorKind::Forbidden.because(format!(
-            "{name:?} is kept for a project named {project:?}; use a name without `--`, or {own}--NAME"
-        ))),
-        _ => Ok(()),
-    }
+    names::check_is_open_to(own, name)
 }
 
 fn name_in(project_id: &str) -> &str {
@@ -156,11 +149,11 @@ pub fn confine(map: &Mirror, project_id: &str, request: &mut Request) -> Result<
     }
 }
 
-/// Nothing says whose a purged volume's was.
+/// Release 2 did not record whose a purged volume's was.
 fn is_anothers(map: &Mirror, own: &str, id: AttachmentId) -> bool {
     match map.volumes.get(&id.volume) {
         Some(volume) => volume.tenancy.project != own,
-        None => map.orphans.iter().any(|(_, it)| it.id == id),
+        None => map.orphans.lists_with(id).any(|it| it != OrphanList::of(own)),
     }
 }
 

@@ -74,8 +74,15 @@ fn elect(
     let running = BTreeSet::from_iter(running.map(|it| it.1.shard.server));
     let has_heir = |drive| running.contains(&map.drives[&drive].shard.server);
     let holds_copies = |drive| map.load(drive) > 0 && !(has_heir(drive) && is_gone(drive));
-    let has_vote =
+    let may_vote =
         |drive| !given_up.contains(&drive) && (holds_copies(drive) || is_in_service(drive));
+    // One that has lost its vote may have been replaced, even if a late report has hidden that.
+    let is_back = |it| view.is_up(it) && filled.contains(&slot(it));
+    let is_sure = |drive| may_vote(drive) && (voters.contains(&drive) || is_back(drive));
+    let sure = map.drives.iter().filter(|it| is_sure(*it.0));
+    let with_voters = BTreeSet::from_iter(sure.map(|it| it.1.shard.server));
+    let has_vote =
+        |drive| is_sure(drive) || (may_vote(drive) && !with_voters.contains(&slot(drive).0));
     let drives = map.drives.iter().filter(|(id, _)| has_vote(**id));
     let drives = drives.map(|(&id, it)| (id, it.shard.server, map.rack_id(id)));
     Electorate { announcement: map.modified(Key::Announcement), ..Electorate::of(drives) }

@@ -56,6 +56,8 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         _ => (None, &[][..]),
     };
     let may_return = |&drive: &DriveId| match view.condition(drive) {
+        // It takes part in the vote that follows an accepted loss, and may have what the group lacks.
+        DriveCondition::Up if group.behind.is_some() && is_left_alone(view, group, drive) => false,
         DriveCondition::Up if is_left_alone(view, group, drive) => survivor.is_none(),
         DriveCondition::Up => unheard.contains(&drive) || has_yet_to_answer(view, group, drive),
         DriveCondition::Starting | DriveCondition::Hung => true,
@@ -90,6 +92,16 @@ fn has_yet_to_answer(view: View, group: &GroupRecord, drive: DriveId) -> bool {
 /// Such a copy takes no role until an operator lets it, but may be the only old copy that is left.
 pub fn is_left_alone(view: View, group: &GroupRecord, drive: DriveId) -> bool {
     view.copy(group, drive) == Some(&CopyState::LeftAlone)
+}
+
+/// Whether it is a member that has the write for which the group has stopped. It answers no primary, but wins
+/// the vote after an accepted loss.
+pub fn is_left_alone_with_the_lost_write(view: View, group: &GroupRecord, drive: DriveId) -> bool {
+    let head = view.copy_report(group, drive).map(|it| it.head);
+    is_left_alone(view, group, drive)
+        && group.member(drive).is_some_and(|it| it.was_counted)
+        && group.behind.is_some()
+        && head >= group.behind
 }
 
 /// Whether the drive failed while it was open, as after one failed flush. All that it had saved is
@@ -222,10 +234,12 @@ pub fn left_alone(view: View<'_>) -> impl Iterator<Item = (GroupId, DriveId)> {
 }
 
 /// Names the members that have found by themselves that the group lacks saved writes, so that they stay
-/// left alone once they have been rebuilt elsewhere.
+/// left alone once they have been rebuilt elsewhere. The group stops if one can name such a write.
 pub fn protect_newer_copies(view: View, group: &GroupRecord, next: &mut GroupRecord) {
     let is_new = |&drive: &DriveId| erasure::is_yet_to_be_named(view, group, drive);
     let mut drives = Vec::from_iter(group.members.iter().map(|it| it.drive).filter(is_new));
+    let lacking = drives.iter().filter_map(|&drive| Some(view.bay(drive)?.marks.of(group))).max();
+    next.behind = next.behind.or(lacking.filter(|&write| write != Version::ZERO));
     // Such a copy may be the last of all the data that was given up.
     if group.lost.is_some() {
         let old = erasure::let_go(view, group).filter(|(_, copy)| copy.predates_a_loss(group));
@@ -254,6 +268,10 @@ fn discard_newer(view: View, request: &AcceptLoss) -> Result<Step<Affected>, Err
         let group = find(view, id)?;
         let mut next = GroupRecord { config: group.config + 1, ..group.clone() };
         next.overruled.retain(|it| !found.contains(&(id, it.drive)));
+        // A gateway that was told of those writes stops the group again.
+        let discarded = group.overruled.iter().filter(|it| found.contains(&(id, it.drive)));
+        let mut copies = discarded.filter_map(|it| view.bay(it.drive)).flat_map(|bay| &bay.copies);
+        next.behind.take_if(|write| copies.any(|it| it.group == id && it.head >= *write));
         changed.extend((next.overruled != group.overruled).then_some((id, next)));
     }
     if changed.is_empty() || request.dry_run {

@@ -20,15 +20,41 @@ pub fn import_name(name: &str) -> Result<String, Error> {
         return Ok(plain);
     }
     let (start, hash) = (format!("{IMPORTING}-{name}"), XxHash3_64::oneshot(name.as_bytes()));
-    Ok(format!("{start:.*}.{hash:016x}", LONGEST_NAME - 17))
+    let short = format!("{start:.*}.{hash:016x}", LONGEST_NAME - 17);
+    Ok(match name.rsplit_once("--") {
+        Some((project, rest)) if named_project(&short) != Some(project) => {
+            format!("{}{rest:.7}.{hash:016x}", hashed_prefix(project))
+        }
+        _ => short,
+    })
+}
+
+/// How an import's name begins if it has no room for its project's.
+fn hashed_prefix(project: &str) -> String {
+    format!("{IMPORTING}_{:012x}.", XxHash3_64::oneshot(project.as_bytes()) >> 16)
 }
 
 pub fn is_of_an_import(name: &str) -> bool {
     name.starts_with(IMPORTING)
 }
 
-pub fn without_import_mark(name: &str) -> &str {
-    name.strip_prefix(IMPORTING).and_then(|it| it.get(1..)).unwrap_or(name)
+fn named_project(name: &str) -> Option<&str> {
+    let plain = name.strip_prefix(IMPORTING).and_then(|it| it.get(1..)).unwrap_or(name);
+    Some(plain.rsplit_once("--")?.0)
+}
+
+/// A name such as `acme--db` is kept for the project before its last `--`, whether or not that exists, and so is
+/// that of its import. So no other tenant can take it, or learn that it is taken.
+pub fn check_is_open_to(own: &str, name: &str) -> Result<(), Error> {
+    let is_hashed = name.strip_prefix(IMPORTING).is_some_and(|it| it.starts_with('_'));
+    let owner = match named_project(name) {
+        _ if name.starts_with(&hashed_prefix(own)) => return Ok(()),
+        _ if is_hashed => "another project".to_owned(),
+        Some(project) if project != own => format!("a project named {project:?}"),
+        _ => return Ok(()),
+    };
+    Err(ErrorKind::Forbidden
+        .because(format!("{name:?} is kept for {owner}; use a name without `--`, or {own}--NAME")))
 }
 
 pub fn check_new(name: &str) -> Result<(), Error> {
@@ -83,18 +109,21 @@ pub fn change<'a>(
     Ok(Step::Edit(give(map, volume.clone(), to)))
 }
 
-/// For a name that is too long to be its own serial number. Such names often differ only at the end.
+/// For a name that is too long to be its own serial number. Such names often differ only at the end. An import's
+/// gets none, since a manager of release 2 would keep that when it names the volume.
 pub fn serial_for(name: &str) -> Option<String> {
     let hash = XxHash3_64::oneshot(name.as_bytes()) as u32;
-    (name.len() > VolumeSpec::SERIAL_BYTES).then(|| format!("{name:.11}-{hash:08x}"))
+    (name.len() > VolumeSpec::SERIAL_BYTES && !is_of_an_import(name))
+        .then(|| format!("{:.11}-{hash:08x}", name.replace('@', "-")))
 }
 
-/// The name must be free. As in a creation, swapping the counter keeps it so.
+/// It also leaves the trash. The name must be free. As in a creation, swapping the counter keeps it so.
 pub fn give(map: &Mirror, mut renamed: VolumeRecord, name: &str) -> Edit {
-    let VolumeSpec { name: old, serial, .. } = &mut renamed.spec;
-    if old != name && (serial.is_none() || **serial == serial_for(old)) {
-        **serial = serial_for(name);
+    let (old, serial) = (renamed.own_name(), &*renamed.spec.serial);
+    if old != name && (serial.is_none() || *serial == serial_for(old)) {
+        *renamed.spec.serial = serial_for(name);
     }
+    renamed.trashed = None;
     renamed.spec.name = name.to_owned();
     map.put(Record::LastVolume(map.last_volume)).and(layers::save(map, renamed))
 }

@@ -228,7 +228,7 @@ pub fn export<'a>(
             name.volume
         )));
     }
-    checks::check_room_at(map, gateway)?;
+    checks::check_room_at(map, gateway, Some(&volume.tenancy.project))?;
     let id = volumes::id_after(map.last_volume, entropy)?;
     *made = Some(id.0);
     let exporting = with(volume, snapshot, |it| it.exports.push((gateway, id)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_map::{GroupRecord, LaneId, ShardId};
 use holdfast_wire::control::{
-    Enrolment, FromManager, GatewayInfo, Incarnation, Stall, Standing, Tenure,
+    Enrolment, FromManager, GatewayInfo, Incarnation, Past, Stall, Standing, Tenure,
 };
 
 use super::{Step, spellings};
@@ -28,7 +28,7 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
         return Step::Done(FromManager::NotEnrolled { nonce: enrolment.nonce, why });
     }
     let known = map.drives.get(&enrolment.drive);
-    let record = DriveRecord::enrolling(shard, enrolment, known);
+    let record = DriveRecord::enrolling(shard, enrolment, known, map.active_release());
     // Only a new start may move the drive, so a late message cannot move it back.
     let Some(known) = known.filter(|known| known.starts >= record.starts) else {
         let mut neighbours = readdress_neighbours(map, shard, enrolment);
@@ -40,17 +40,19 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
         });
     };
     let groups = map.groups_listing(enrolment.drive).chain(enrolment.groups.iter().copied());
+    let routes = map.routes(groups.collect());
     Step::Done(FromManager::Enrolled {
         nonce: enrolment.nonce,
         drive: enrolment.drive,
         starts: known.starts,
         standing: standing(view, known, enrolment),
-        routes: map.routes(groups.collect()),
+        marks: view.fleet.marks.only_of(routes.iter().map(|it| &it.record)).into(),
+        routes,
         versions: map.version_vector(&Vec::from_iter(enrolment.map_versions.iter())),
     })
 }
 
-/// A duplicate that is let in is outdated and has no vote, so a stale report here risks no wrong answer.
+/// A drive that is let in for another is outdated and has no vote, so a stale report here risks no wrong answer.
 fn standing(view: View, known: &DriveRecord, said: &Enrolment) -> Standing {
     let needs_original = |group: &GroupRecord| match view.stall(group.id) {
         _ if group.is_new() || !group.may_hold_blocks(said.drive) => false,
@@ -60,10 +62,16 @@ fn standing(view: View, known: &DriveRecord, said: &Enrolment) -> Standing {
     let mut groups = view.map.groups_listing(said.drive).map(|id| &view.map.groups[&id]);
     // Two that start together can count the same start. A neighbour's start can change only the address.
     let was_elsewhere = known.medium.is_some_and(|it| !it.is(said.medium))
+        || known.starter.differs_from(*said.starter)
         || (said.starts < known.starts && known.address.ip() != said.address.ip());
-    match said.is_duplicate {
+    let makes_way = match *said.past {
+        Past::VouchedFor => false,
+        Past::Recorded => was_elsewhere,
+        Past::Unrecorded => was_elsewhere && said.starts < known.starts,
+    };
+    match said.is_duplicate || makes_way {
         true if groups.any(needs_original) => Standing::OriginalIsNeeded,
-        false if was_elsewhere => Standing::Displaced,
+        _ if was_elsewhere && !said.is_duplicate => Standing::Displaced,
         _ => Standing::Clear,
     }
 }
@@ -123,7 +131,8 @@ fn tenures_after(
 ) -> Vec<TenureRecord> {
     let Incarnation { boot, memory, uptime } = info.incarnation;
     let mut tenures = known.map_or(Vec::new(), |it| it.tenures.clone());
-    let is_unchanged = known.is_some_and(|it| it.info.host == info.host)
+    // Release 1 could keep its memory on a disk, from which it must now be moved.
+    let is_unchanged = known.is_some_and(|it| it.info.host == info.host || !*it.is_upgraded)
         && tenures.last().is_some_and(|it| (it.boot, it.memory) == (boot, memory));
     if is_unchanged {
         return tenures;

@@ -14,10 +14,11 @@ use super::{Step, checks, layers, lookup, names, projects, snapshots, tenancy, u
 use crate::api::{Error, ErrorKind, PAGE_ITEMS, Response, TrashInfo, TrashListing, TrashRequest};
 use crate::fleet::View;
 use crate::mirror::{
-    Edit, Key, Mirror, PurgeRecord, Record, Saving, Snapshot, TrashId, Trashed, VolumeRecord,
+    Edit, Key, Mirror, OrphanList, PurgeRecord, Record, Saving, Snapshot, TrashId, Trashed,
+    VolumeRecord,
 };
 
-/// They share one value in etcd.
+/// Those of a project share one value in etcd.
 const MOST_ORPHANS: usize = 4096;
 
 pub fn decide(view: View, request: &TrashRequest) -> Result<Step<Response>, Error> {
@@ -92,7 +93,6 @@ pub fn put(
     let mut next = volume.clone();
     let name = std::mem::replace(&mut next.spec.name, format!("_trash.{}", volume.spec.id));
     next.trashed = Some(Trashed::new(name, view.fleet.unix_time, keep_seconds));
-    end_doubts_if_purged(&mut next);
     next.attachments.deposed.clear();
     next.strike_lapsed_errand();
     Ok(at_once(map, next).and(keep_deposed(map, volume)?))
@@ -105,14 +105,6 @@ pub fn end_exports(map: &Mirror, volume: &VolumeRecord) -> Option<Edit> {
     next.history.snapshots.iter_mut().for_each(|it| it.exports.clear());
     next.history.shape += 1;
     Some(layers::save(map, next))
-}
-
-/// Only an operator purges a volume that is in doubt, and but for its clones that would erase it at once.
-/// Its doubts would keep the sweeper from doing so when they have gone.
-fn end_doubts_if_purged(volume: &mut VolumeRecord) {
-    if volume.trashed.as_ref().is_some_and(Trashed::is_purged) {
-        volume.doubts.clear();
-    }
 }
 
 pub fn check_may_go(volume: &VolumeRecord, with_snapshots: bool) -> Result<(), Error> {
@@ -143,7 +135,11 @@ pub fn keep_deposed(map: &Mirror, volume: &VolumeRecord) -> Result<Edit, Error> 
     if deposed.is_empty() {
         return Ok(Edit::default());
     }
-    let mut orphans = map.orphans.clone();
+    let list = match map.active_release() >= Release::THREE {
+        true => OrphanList::of(&volume.tenancy.project),
+        false => OrphanList::Shared,
+    };
+    let mut orphans = map.orphans.list(list);
     if orphans.len() >= MOST_ORPHANS {
         return Err(ErrorKind::Conflict.because(format!(
             "a guest that has lost {name} may still be running, as may those of {MOST_ORPHANS} deleted \
@@ -152,7 +148,7 @@ pub fn keep_deposed(map: &Mirror, volume: &VolumeRecord) -> Result<Edit, Error> 
         )));
     }
     orphans.extend(deposed.iter().map(|&it| (name.clone(), it)));
-    Ok(map.put(Record::Orphans(orphans)))
+    Ok(map.put(list.record(orphans)))
 }
 
 /// Until its groups have shut it out, a purged clone's old gateway could still read through it, so that counts.
@@ -172,8 +168,11 @@ pub fn put_snapshot(snapshot: &mut Snapshot, deleted_at: u64, keep_seconds: u64)
 }
 
 /// Otherwise an undelete may be waiting to be saved, or lie on drives that a rebuild of the map did not read.
+/// None can follow a purge.
 pub fn is_settled(map: &Mirror, volume: &VolumeRecord) -> bool {
-    map.lock_on(Subject::Volume(volume.spec.id)).is_none() && volume.doubts.is_empty()
+    let is_purged = volume.trashed.as_ref().is_some_and(Trashed::is_purged);
+    map.lock_on(Subject::Volume(volume.spec.id)).is_none()
+        && (is_purged || volume.doubts.is_empty())
 }
 
 /// A manager has watched it lie in the trash, just as it is now, for so many seconds.
@@ -228,7 +227,6 @@ pub fn purge(map: &Mirror, id: TrashId) -> Option<Edit> {
         trashed: Some(Trashed { keep_seconds: 0, ..trashed.clone() }),
         ..volume.clone()
     };
-    end_doubts_if_purged(&mut next);
     layers::start_layer(map, &mut next, Layers::default());
     Some(layers::save(
         map,
@@ -277,7 +275,7 @@ fn undelete<'a>(
         });
         return Ok(Step::Edit(layers::save(map, back)));
     }
-    Ok(Step::Edit(names::give(map, VolumeRecord { trashed: None, ..volume.clone() }, name)))
+    Ok(Step::Edit(names::give(map, volume.clone(), name)))
 }
 
 fn list(view: View, listing: &TrashListing) -> Result<Vec<TrashInfo>, Error> {

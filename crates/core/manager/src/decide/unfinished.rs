@@ -1,13 +1,13 @@
 //! What a volume allows while it may hold only part of an image, and how that ends.
 //!
 //! Invariant: it is given to nothing but a filler, and no copy is made of it. Only [`finish`] and a rollback make
-//! it whole again.
+//! it whole again, or during an upgrade [release 2's command](is_finished_by_a_release).
 
 use super::{Step, affected, checks, layers, lookup, names, tenancy};
 use crate::api::{
     Error, ErrorKind, FILLER, Finish, JobRequest, NewJob, Request, TrashRequest, Unfinished,
 };
-use crate::mirror::{MIXTURE, Mirror, VolumeRecord};
+use crate::mirror::{MIXTURE, Mirror, VolumeRecord, is_an_old_filler};
 
 pub fn state(map: &Mirror, volume: &VolumeRecord) -> Option<Unfinished> {
     match names::is_of_an_import(&volume.spec.name) {
@@ -17,6 +17,15 @@ pub fn state(map: &Mirror, volume: &VolumeRecord) -> Option<Unfinished> {
     }
 }
 
+fn allows_old_fillers(map: &Mirror) -> bool {
+    map.active_release() < holdfast_format::Release::THREE
+}
+
+/// Whether it is whole once its holder has let go, and saved its writes.
+pub fn is_finished_by_a_release(map: &Mirror, volume: &VolumeRecord) -> bool {
+    volume.has_an_old_filler() && allows_old_fillers(map)
+}
+
 /// Every request passes this before each of its edits is planned. Give it no wildcard.
 pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
     use Request::*;
@@ -24,10 +33,9 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
     let needs_its_name =
         |name: &str| if names::is_of_an_import(name) { needs_whole(name) } else { Ok(()) };
     match request {
-        // Release 2's command line fills and names a new volume so, and may run until the upgrade is finished.
+        // Release 2's command fills and names a new volume so.
         Attach { name, .. } | Rename { name, .. }
-            if names::is_of_an_import(name)
-                && map.active_release() < holdfast_format::Release::THREE =>
+            if names::is_of_an_import(name) && allows_old_fillers(map) =>
         {
             Ok(())
         }
@@ -37,6 +45,12 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
                 return check_whole(volume);
             } else if how.from.is_some() {
                 return Err(ErrorKind::Invalid.because("an import does not migrate"));
+            } else if how.holder.as_deref().is_some_and(is_an_old_filler)
+                && !allows_old_fillers(map)
+            {
+                return Err(ErrorKind::Invalid.because(
+                    "release 2's `holdfast` cannot fill a volume once the upgrade has been finished; upgrade it",
+                ));
             }
             tenancy::check_unprotected(volume)
         }

@@ -336,7 +336,11 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         has_remote_clients: live.iter().any(|it| it.has_remote_clients),
         attachments: live,
         deposed: attachments::deposed(view, &spec.name),
-        fencing: !volume.attachments.deposed.is_empty() && volume.history.sealing.is_some(),
+        fencing: volume
+            .attachments
+            .deposed
+            .iter()
+            .any(|it| attachments::is_fencing(view, volume, it.gateway)),
         visitors: attachments::visitors(view, volume),
         failure: match report.map(|report| &report.state) {
             Some(control::VolumeState::Failed(why)) => Some(why.clone()),

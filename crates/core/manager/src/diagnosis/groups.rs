@@ -19,6 +19,7 @@ use crate::fleet::View;
 enum Verdict {
     BehindGateway,
     BehindWithHolder,
+    GoneBack,
     TooFewVotes,
     Unheard,
     NewestIsDamaged,
@@ -111,7 +112,13 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
         return match (loss::doubt(view, group), view.stall(group.id)) {
             (Some(Doubt::Awaits(_)), _) => Verdict::AwaitsDrive,
             (Some(Doubt::Lost), Some(Stall::BehindGateway { holder, .. })) => {
+                let has_it =
+                    |&it: &DriveId| loss::is_left_alone_with_the_lost_write(view, group, it);
+                let holder = holder.or(group.drives().find(has_it));
                 holder.map_or(Verdict::BehindGateway, |_| Verdict::BehindWithHolder)
+            }
+            (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) if has_gone_back(view, group) => {
+                Verdict::GoneBack
             }
             (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
             (Some(Doubt::Lost), _) => Verdict::Unheard,
@@ -189,6 +196,12 @@ fn short_of_room(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveI
     drives.filter(move |&it| view.headroom(it) != Headroom::Enough)
 }
 
+/// Whether some counted copies answer, and all end below the mark.
+fn has_gone_back(view: View, group: &GroupRecord) -> bool {
+    let heads = group.counted().filter_map(|drive| Some(view.copy_report(group, drive)?.head));
+    heads.max().is_some_and(|head| head < view.fleet.marks.of(group))
+}
+
 fn has_outdated_data(view: View, id: GroupId) -> bool {
     let Some(Stall::TooFewVotes { outdated, .. }) = view.stall(id) else { return false };
     let mut copies = outdated.iter().filter_map(|&it| view.copy_report(&view.map.groups[&id], it));
@@ -211,6 +224,16 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             stalled("a gateway was told of saved writes that no answering copy has"),
             or_accept(),
         ),
+        Verdict::GoneBack => status.critical(
+            stalled("too few copies answer, and those have gone back to before writes that they had saved"),
+            format!(
+                "Their drives lie about flushes, or were restored from images, or another copy of \
+                 each has later writes: if so, start those instead. {} Or start them all and run \
+                 `holdfast accept-loss --all --keep-old-data`. That keeps all that they hold, and \
+                 gives up every write that was saved since: those blocks then read as older data.",
+                or_accept()
+            ),
+        ),
         Verdict::BehindWithHolder => status.critical(
             stalled("its counted copies have lost saved writes, which a copy that was away has"),
             "`holdfast accept-loss --keep-old-data` goes on from that copy. It undoes whatever the \
@@ -222,7 +245,8 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             format!(
                 "{} But if the drives that answer are originals, whose duplicates have run in their \
                  place, start them all and run `holdfast accept-loss --all --keep-old-data`. That \
-                 keeps all that they hold.",
+                 keeps all that they hold, and gives up every write that was saved on the duplicates: \
+                 those blocks then read as older data.",
                 or_accept()
             ),
         ),

@@ -4,7 +4,7 @@
 //! proportion to the report, never to the cluster.
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{Endpoint, GroupRecord, LaneId, ShardId};
+use holdfast_map::{Endpoint, GroupRecord, LaneId, ShardId, Start};
 use holdfast_wire::Message;
 use holdfast_wire::control::{
     CopyReport, CopyState, DriveReport, DriveState, Headroom, Report, Stall, VolumeReport,
@@ -17,13 +17,31 @@ use crate::decide::{attachments, clones, erasure, layers};
 use crate::door::{self, Vetted};
 
 const PURGES_AT_ONCE: usize = 16;
+const EARLIER_START: &str = "a copy of this drive has started while no manager could hear this one, \
+    and has taken its place. This one may have newer data, so take it out and keep it";
 
 impl Manager {
+    /// An earlier start of a drive has no voice. It is told to enrol again, from which it learns that.
+    pub(super) fn heeds(&mut self, shard: ShardId, drive: DriveId, start: Start) -> bool {
+        let is_earlier = self.map.has_later_start(drive, start);
+        if is_earlier && self.session.has_map() {
+            self.orders.entry(shard).or_default().unknown_drives.insert(drive);
+        }
+        !is_earlier
+    }
+
     pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, mut report: Report) {
         for bay in &mut report.drives {
             bay.copies.sort_unstable_by_key(|copy| copy.group);
         }
         self.check_versions(now, &report);
+        for bay in &mut report.drives {
+            if bay.drive.is_some_and(|drive| !self.heeds(shard, drive, bay.start)) {
+                let state = DriveState::Unopened(EARLIER_START.into());
+                *bay = DriveReport::of_slot(bay.slot.clone(), state);
+            }
+        }
+        report.drives.iter().for_each(|bay| self.handle_marks(&bay.marks));
         if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut is_behind = false;

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_format::Release;
 use holdfast_map::{GroupRecord, MapVersion, RackId, ServerId, ShardId, Site, Source};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::control::PostedDeletes;
@@ -224,16 +225,29 @@ impl Recovered {
     /// Returns the drives that are old images of themselves.
     fn take_drives(&mut self, view: View, survey: &Survey) -> BTreeSet<DriveId> {
         let mut old_images = BTreeSet::new();
+        // A start is not announced, so its drive's peers may know of one that no catalog has.
+        let mut heard_of = BTreeMap::<DriveId, u64>::new();
+        let copies = survey.drives.values().flat_map(|it| &it.copies);
+        for site in copies.flat_map(|it| &it.route).flat_map(|route| &route.sites) {
+            let starts = heard_of.entry(site.drive).or_default();
+            *starts = site.start.count().max(*starts);
+        }
         for (&id, description) in &survey.drives {
             let said = &description.enrolment;
             let known = [self.drive(id), view.map.drives.get(&id)].into_iter().flatten();
             let known = known.max_by_key(|it| it.starts);
-            let mut record = DriveRecord::enrolling(survey.shards[&id], said, known);
-            if let Some(known) = known.filter(|known| known.starts > said.starts) {
-                record.starts = known.starts;
-                old_images.insert(id);
+            // The rebuilt map's release is not known yet.
+            let mut record = DriveRecord::enrolling(survey.shards[&id], said, known, Release::TWO);
+            let others = known.map(|it| it.starts).into_iter().chain(heard_of.get(&id).copied());
+            record.starts = others.fold(said.starts, u64::max);
+            let is_old = record.starts > said.starts || said.is_duplicate;
+            // These describe the last start, which need not be this drive's.
+            match known.filter(|known| known.starts == record.starts) {
+                Some(known) => (record.medium, record.starter) = (known.medium, known.starter),
+                None if is_old => record.medium = None.into(),
+                None => {}
             }
-            old_images.extend(said.is_duplicate.then_some(id));
+            old_images.extend(is_old.then_some(id));
             let seen = said.map_versions.newest.map_or(0, |version| version.revision);
             self.highest_revision = self.highest_revision.max(seen);
             self.put(Record::Drive(id, record));

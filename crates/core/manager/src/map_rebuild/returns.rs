@@ -25,7 +25,9 @@ pub fn volume_in(entry: &Entry) -> Option<VolumeRecord> {
 }
 
 fn digest(volume: &VolumeRecord) -> u64 {
-    let volume = VolumeRecord { doubts: Vec::new(), ..volume.clone() };
+    let mut volume = VolumeRecord { doubts: Vec::new(), ..volume.clone() };
+    // A client's coming is no operator's change.
+    volume.attachments.holder.iter_mut().for_each(|it| it.ticket = 0.into());
     Record::Volume(Box::new(volume)).digest()
 }
 

@@ -1,25 +1,18 @@
 //! The ended attachments of which a guest may still be running.
 //!
 //! Invariant: they are listed under their volume's name, because such a guest knows nothing else. So a
-//! delete moves them from the volume's record to the [`Orphans`], where a later volume of that name finds them.
+//! delete moves them from the volume's record to the [orphans](super::Orphans), where a later volume of that name finds them.
 //! Those of release 1, which no volume's record has had, are there too.
-
-use std::collections::BTreeSet;
 
 use holdfast_block::VolumeId;
 use holdfast_map::{AttachmentId, Attachments, Deposed, GatewayId};
 
-use super::{Mirror, VolumeRecord};
-
-/// Each with its volume's name.
-pub type Orphans = BTreeSet<(String, Deposed)>;
+use super::{Mirror, OrphanList, VolumeRecord};
 
 impl Mirror {
     pub fn deposed_of(&self, name: &str) -> impl Iterator<Item = Deposed> {
         let own = self.volume_named(name).into_iter().flat_map(|it| &it.attachments.deposed);
-        let least = Deposed::local(AttachmentId { volume: VolumeId(0), number: 0 }, GatewayId(0));
-        let orphans = self.orphans.range((name.to_owned(), least)..);
-        own.chain(orphans.take_while(move |it| it.0 == name).map(|it| &it.1)).copied()
+        own.copied().chain(self.orphans.named(name).map(|it| it.0))
     }
 
     /// Each with its volume's name.
@@ -34,7 +27,7 @@ impl Mirror {
 
     /// The volume whose record would have this attachment. `None` for an orphan.
     pub fn record_with(&self, id: AttachmentId) -> Option<&VolumeRecord> {
-        self.volumes.get(&id.volume).filter(|_| self.orphans.iter().all(|it| it.1.id != id))
+        self.volumes.get(&id.volume).filter(|_| self.orphans.lists_with(id).next().is_none())
     }
 
     /// Whether it is deposed, and this gateway can tell when its guests have gone.
@@ -42,25 +35,33 @@ impl Mirror {
         let wanted = Deposed::local(id, gateway);
         match self.record_with(id) {
             Some(volume) => volume.attachments.deposed.contains(&wanted),
-            None => self.orphans.iter().any(|(_, it)| *it == wanted),
+            None => self.orphans.contains(wanted),
         }
     }
 
     /// As a grant has them, with one of the name's deposed to stand for all.
     pub fn attachments_of(&self, volume: &VolumeRecord) -> Attachments {
-        let unknown = self.old_gateways.iter().map(|&it| Deposed::unknown_at(it));
-        let deposed = self.deposed_of(&volume.spec.name).chain(unknown).take(1).collect();
-        Attachments { deposed, ..volume.attachments.clone() }
+        self.with_first_of(volume, self.deposed_of(&volume.spec.name))
     }
 
-    pub(super) fn insert_orphans(&mut self, orphans: Orphans) {
-        let mut told = Vec::new();
-        for (name, orphan) in self.orphans.symmetric_difference(&orphans) {
-            told.push((orphan.gateway, orphan.id.volume));
-            told.extend(self.volume_named(name).into_iter().flat_map(VolumeRecord::served));
+    /// Likewise for a named destination. Its client must give its id, which no guest of another project is given.
+    pub fn attachments_within_project(&self, volume: &VolumeRecord) -> Attachments {
+        let lists = [OrphanList::Shared, OrphanList::of(&volume.tenancy.project)];
+        let orphans = self.orphans.named(&volume.spec.name).filter(|it| lists.contains(&it.1));
+        let own = volume.attachments.deposed.iter().copied();
+        self.with_first_of(volume, own.chain(orphans.map(|it| it.0)))
+    }
+
+    fn with_first_of(
+        &self,
+        volume: &VolumeRecord,
+        deposed: impl Iterator<Item = Deposed>,
+    ) -> Attachments {
+        let unknown = self.old_gateways.iter().map(|&it| Deposed::unknown_at(it));
+        Attachments {
+            deposed: deposed.chain(unknown).take(1).collect(),
+            ..volume.attachments.clone()
         }
-        self.orphans = orphans;
-        told.into_iter().for_each(|(gateway, id)| self.touch(self.lane_at(gateway, id)));
     }
 }
 

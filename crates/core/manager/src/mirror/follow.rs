@@ -12,6 +12,7 @@ use holdfast_wire::control::LayerTask;
 
 use super::changes::Changes;
 use super::layout::{PageNames, Parts, locate};
+use super::orphans::OrphanList;
 use super::records::{UNFINISHED, VERSIONS};
 use super::{
     DriveRecord, GatewayRecord, Key, Mirror, ProjectRecord, Provision, Record, VolumeRecord,
@@ -235,7 +236,10 @@ impl Mirror {
             Record::Revoked(serials) => {
                 (self.revoked, self.are_revocations_spread) = (serials, false)
             }
-            Record::Orphans(orphans) => self.insert_orphans(orphans),
+            Record::Orphans(orphans) => self.insert_orphans(OrphanList::Shared, orphans, revision),
+            Record::ProjectOrphans(slot, orphans) => {
+                self.insert_orphans(OrphanList::Project(slot), orphans, revision)
+            }
             Record::PostedDeletes(posted) => self.posted_deletes = posted,
             Record::Unclaimed(ids) => self.unclaimed = ids,
             Record::Council(council) => self.council = Some(council),

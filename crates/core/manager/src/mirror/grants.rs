@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
+use holdfast_format::Release;
 use holdfast_map::{
     AttachmentId, Attachments, Backing, Baseline, CacheMode, GatewayId, Grant, LaneId, Source,
     VolumeSpec,
 };
 use holdfast_wire::control::Unchanged;
 
-use super::{History, Key, Mirror, Snapshot, VolumeRecord};
+use super::{History, Mirror, Snapshot, VolumeRecord};
 use crate::LONGEST_NAME;
 use crate::etcd::Revision;
 
@@ -30,7 +31,7 @@ const RUN_BYTES: usize = 10;
 impl Mirror {
     /// For a lane that has those of revision `since`.
     pub fn grants(&self, lane: LaneId, since: Revision) -> (Vec<Grant>, Unchanged) {
-        let of_all = [self.gateways_changed_at, self.modified(Key::Orphans), self.loss_recorded_at];
+        let of_all = [self.gateways_changed_at, self.orphans.changed_at(), self.loss_recorded_at];
         let is_known = of_all.into_iter().all(|at| at <= since);
         let mut unchanged = Unchanged::default();
         let served = || {
@@ -67,7 +68,8 @@ impl Mirror {
             && parents.chain([volume.spec.id]).all(|it| !self.may_have_changed(it, revision))
     }
 
-    pub fn has_room_for_a_grant(&self, gateway: GatewayId) -> bool {
+    /// For an export, give its project. No quota bounds a project's exports, so they must leave as much as they take.
+    pub fn has_room_for_a_grant(&self, gateway: GatewayId, exporter: Option<&str>) -> bool {
         let source_bytes = |layers: &Layers| SOURCE_BYTES + 2 * RUN_BYTES * layers.run_count();
         let size_bytes = |(id, volume): (VolumeId, &VolumeRecord)| {
             let exported = (id != volume.spec.id).then(|| volume.history.exported_as(id)).flatten();
@@ -80,7 +82,12 @@ impl Mirror {
                 + 2 * RUN_BYTES * volume.spec.below.run_count()
                 + sources.map(source_bytes).sum::<usize>()
         };
-        self.served_at(gateway).map(size_bytes).sum::<usize>() < GRANTS_BYTES
+        let is_exporters = |&(id, it): &(VolumeId, &VolumeRecord)| {
+            id != it.spec.id && exporter == Some(&it.tenancy.project)
+        };
+        let counted =
+            self.served_at(gateway).map(|it| size_bytes(it) * (1 + usize::from(is_exporters(&it))));
+        counted.sum::<usize>() < GRANTS_BYTES
     }
 
     /// The id of each volume or export that the gateway serves, and the record that has it.
@@ -139,6 +146,7 @@ impl Mirror {
         };
         let sources = volume.sources(snapshot).map(shaped).collect::<Option<_>>()?;
         let baselines = baselines(&volume.history, snapshot, baselines_bytes);
+        let serial = crate::api::serial_for(&format!("{}@{}", volume.spec.name, snapshot.name));
         let spec = VolumeSpec {
             id,
             name: volume.export_name(snapshot),
@@ -148,7 +156,7 @@ impl Mirror {
             below: Layers::default(),
             cache: CacheMode::WriteThrough,
             limits: Default::default(),
-            serial: None.into(),
+            serial: serial.filter(|_| self.active_release() >= Release::THREE).into(),
             reconnected_at_bytes: 0.into(),
         };
         let backing = Backing { sources, baselines, ..Backing::default() };
@@ -215,5 +223,23 @@ impl VolumeRecord {
             (&it.spec, it.generation, &it.attachments, layers, backing)
         }
         granted(self) == granted(other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_projects_exports_leave_room_at_a_gateway() {
+        let (mut map, gateway) = (Mirror::default(), GatewayId(1));
+        let mut volume: VolumeRecord = postcard::from_bytes(&[0; 256]).unwrap();
+        volume.tenancy.project = "rival".into();
+        let exports = 1..=(GRANTS_BYTES / GRANT_BYTES / 2) as u64;
+        map.served_by_gateway.extend(exports.map(|it| ((gateway, VolumeId(it)), volume.spec.id)));
+        map.volumes.insert(volume.spec.id, volume);
+        let has_room =
+            [Some("rival"), Some("acme"), None].map(|it| map.has_room_for_a_grant(gateway, it));
+        assert_eq!(has_room, [false, true, true]);
     }
 }

@@ -10,7 +10,9 @@ pub fn is_harmless(old: &VolumeRecord, new: &VolumeRecord) -> bool {
     let is_no_more_in_use = (before.holder_id(), before.leaving)
         == (after.holder_id(), after.leaving)
         && after.live().all(|(_, it)| {
-            before.get(it.id).is_some_and(|(_, was)| was.has_remote_client >= it.has_remote_client)
+            before.get(it.id).is_some_and(|(_, was)| {
+                was.has_remote_client >= it.has_remote_client && was.ticket == it.ticket
+            })
         });
     let was_there = |it: &Snapshot| {
         old.history.snapshot_at(it.top()).is_some_and(|was| {

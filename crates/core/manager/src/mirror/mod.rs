@@ -17,6 +17,7 @@ mod intents;
 mod layout;
 mod limps;
 mod notices;
+mod orphans;
 mod outcomes;
 mod permits;
 mod premises;
@@ -35,7 +36,7 @@ use std::ops::Bound;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::Release;
-use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site, Start};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{LayerTask, PostedDeletes, Purge};
 use holdfast_wire::notice::Serial;
@@ -44,7 +45,6 @@ use holdfast_wire::peer::Gap;
 pub use changes::{Aspect, Topic};
 pub use council::{Council, Managers, address_digest};
 pub use deletes::Deleted;
-pub use deposed::Orphans;
 pub use electorate::{Electorate, Voter};
 pub use errands::{Errand, Work};
 pub use follow::{News, Refusal};
@@ -52,6 +52,7 @@ pub use history::{History, Leftovers, PendingLayerTask, Snapshot, SnapshotId, Sn
 pub use intents::{Intent, Locked, Parcel, SAVED_IN, check_format, quorum, read_entry};
 pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
+pub use orphans::{OrphanList, Orphans};
 pub use projects::{ProjectRecord, Tenancy};
 pub use records::{
     Doubt, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
@@ -59,7 +60,7 @@ pub use records::{
 };
 pub use soundness::{MOST_COUNTED, MOST_GROUPS, find_unsound};
 pub use trash::{TrashId, Trashed};
-pub use unfinished::{IMPORTING, MIXED_LABEL, MIXTURE};
+pub use unfinished::{IMPORTING, MIXED_LABEL, MIXTURE, is_an_old_filler};
 pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};
 
 use crate::etcd::{Change, Revision};
@@ -90,7 +91,7 @@ pub struct Mirror {
     /// Whether that list has been handed out since it was last read from etcd.
     pub are_revocations_spread: bool,
     pub unclaimed: BTreeSet<VolumeId>,
-    pub orphans: Orphans,
+    pub orphans: orphans::AllOrphans,
     pub posted_deletes: PostedDeletes,
     pub intents: BTreeMap<Subject, Intent>,
     /// Empty until just before the first groups are founded.
@@ -247,7 +248,10 @@ impl Mirror {
             Key::Notices => Record::Notices(self.notices.clone()),
             Key::BalanceRound => Record::BalanceRound(self.balance_round),
             Key::Revoked => Record::Revoked(self.revoked.clone()),
-            Key::Orphans => Record::Orphans(self.orphans.clone()),
+            Key::Orphans => Record::Orphans(self.orphans.shared()),
+            Key::ProjectOrphans(slot) => {
+                Record::ProjectOrphans(slot, self.orphans.list(OrphanList::Project(slot)))
+            }
             Key::PostedDeletes => Record::PostedDeletes(self.posted_deletes.clone()),
             Key::Unclaimed => Record::Unclaimed(self.unclaimed.clone()),
             Key::Council => Record::Council(self.council.clone().unwrap_or_default()),
@@ -315,6 +319,10 @@ impl Mirror {
         Member::uncounted(drive, self.rack_id(drive))
     }
 
+    pub fn has_later_start(&self, drive: DriveId, than: Start) -> bool {
+        self.drives.get(&drive).is_some_and(|it| than.is_before(Start::number(it.starts)))
+    }
+
     pub fn route(&self, group: GroupId) -> Option<Route> {
         let record = self.groups.get(&group)?;
         let sites = record.drives().map(|id| {
@@ -324,6 +332,7 @@ impl Mirror {
                 rack: RackId::named(&drive.rack),
                 shard: drive.shard,
                 address: drive.address,
+                start: Start::number(drive.starts),
             })
         });
         let sites = sites.collect::<Option<_>>()?;

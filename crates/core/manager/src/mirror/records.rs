@@ -11,7 +11,7 @@ use holdfast_format::{Format, Release, Since};
 use holdfast_map::{Attachments, GatewayId, GroupRecord, LaneId, ShardId, VolumeSpec, WriterId};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::PostedDeletes;
-use holdfast_wire::control::{Enrolment, GatewayInfo, Medium, Tenure};
+use holdfast_wire::control::{Enrolment, GatewayInfo, Medium, Starter, Tenure};
 use holdfast_wire::notice::Serial;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,7 @@ pub enum Key {
     Tally(u64),
     ActiveRelease,
     Council,
+    ProjectOrphans(u64),
 }
 
 /// When a change is saved in the groups' catalogs, from which a lost map is rebuilt.
@@ -110,6 +111,8 @@ pub enum Record {
     ActiveRelease(Release),
     /// Until a map has one, each manager goes by its cluster file.
     Council(Council),
+    /// Since release 3. Of the project with this slot.
+    ProjectOrphans(u64, Orphans),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -126,6 +129,7 @@ pub struct DriveRecord {
     pub starts: u64,
     /// That of its last start.
     pub medium: Since<2, Option<Medium>>,
+    pub starter: Since<3, Starter>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,7 +199,12 @@ pub struct PurgeRecord {
 
 impl DriveRecord {
     /// As the drive describes itself. `known` is the record that it has had.
-    pub fn enrolling(shard: ShardId, enrolment: &Enrolment, known: Option<&Self>) -> Self {
+    pub fn enrolling(
+        shard: ShardId,
+        enrolment: &Enrolment,
+        known: Option<&Self>,
+        active: Release,
+    ) -> Self {
         let moved = |known: &Self| (known.shard, known.address) != (shard, enrolment.address);
         Self {
             rack: enrolment.rack.clone(),
@@ -207,6 +216,7 @@ impl DriveRecord {
             capacity_blocks: enrolment.capacity_blocks,
             starts: enrolment.starts,
             medium: Some(enrolment.medium).into(),
+            starter: if active >= Release::THREE { enrolment.starter } else { Since::default() },
         }
     }
 
@@ -223,6 +233,7 @@ impl DriveRecord {
             capacity_blocks: 0,
             starts: 0,
             medium: None.into(),
+            starter: Since::default(),
         }
     }
 
@@ -289,7 +300,7 @@ impl Key {
             Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) | Self::Electorate => Saving::First,
             Self::Drive(_) | Self::Notices | Self::Revoked | Self::ScrubRound => Saving::Afterwards,
             Self::Deleted(_) => Saving::Afterwards,
-            Self::Orphans => Saving::Afterwards,
+            Self::Orphans | Self::ProjectOrphans(_) => Saving::Afterwards,
             Self::Project(_) | Self::ActiveRelease | Self::Council => Saving::First,
             Self::Tally(_) => Saving::Never,
             Self::Group(_) | Self::Announcement | Self::Intent(_) => Saving::Never,
@@ -334,6 +345,7 @@ impl Key {
             ("balance-round", "") => Self::BalanceRound,
             ("revoked", "") => Self::Revoked,
             ("orphans", "") => Self::Orphans,
+            ("orphans", slot) => Self::ProjectOrphans(u64::from_str_radix(slot, 16).ok()?),
             ("posted-deletes", "") => Self::PostedDeletes,
             ("unclaimed", "") => Self::Unclaimed,
             ("council", "") => Self::Council,
@@ -367,6 +379,7 @@ impl fmt::Display for Key {
             Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
             Self::Revoked => write!(f, "{PREFIX}revoked"),
             Self::Orphans => write!(f, "{PREFIX}orphans"),
+            Self::ProjectOrphans(slot) => write!(f, "{PREFIX}orphans/{slot:x}"),
             Self::PostedDeletes => write!(f, "{PREFIX}posted-deletes"),
             Self::Unclaimed => write!(f, "{PREFIX}unclaimed"),
             Self::Council => write!(f, "{PREFIX}council"),
@@ -399,6 +412,7 @@ impl Record {
             Self::BalanceRound(_) => Key::BalanceRound,
             Self::Revoked(_) => Key::Revoked,
             Self::Orphans(_) => Key::Orphans,
+            Self::ProjectOrphans(slot, _) => Key::ProjectOrphans(*slot),
             Self::PostedDeletes(_) => Key::PostedDeletes,
             Self::Unclaimed(_) => Key::Unclaimed,
             Self::Council(_) => Key::Council,

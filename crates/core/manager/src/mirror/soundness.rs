@@ -42,9 +42,8 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::Notices(notices) => notices.first_unused_config < MOST_COUNTED_IN_32_BITS,
         Record::PostedDeletes(it) => it.revision < MOST_COUNTED,
         Record::Writer(..) | Record::LastVolume(_) | Record::Revoked(_) => true,
-        Record::Orphans(_) | Record::Unclaimed(_) | Record::Announcement | Record::Intent(_) => {
-            true
-        }
+        Record::Orphans(_) | Record::ProjectOrphans(..) => true,
+        Record::Unclaimed(_) | Record::Announcement | Record::Intent(_) => true,
     }
 }
 

@@ -78,7 +78,8 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) -> Verdict {
         must!(spares_none, "{id} would read zeros where it has lost a volume's newer space");
         return Ok(());
     }
-    must!(new.behind >= old.behind || old.open_vote, "{id} forgot that it lacks saved writes");
+    let is_decided = old.open_vote || new.overruled.len() < old.overruled.len();
+    must!(new.behind >= old.behind || is_decided, "{id} forgot that it lacks saved writes");
     must!(reach(new) == reach(old), "{id} gave data up without an operator");
     must!(old.open_vote || !new.open_vote, "{id}'s vote was opened without an operator");
     for drive in new.counted() {
@@ -93,7 +94,8 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) -> Verdict {
 }
 
 fn check_gateway(old: &GatewayRecord, new: &GatewayRecord) -> Verdict {
-    let memory = |it: &GatewayRecord| (it.info.host, it.info.incarnation.memory);
+    let memory =
+        |it: &GatewayRecord| (old.is_upgraded.then_some(it.info.host), it.info.incarnation.memory);
     let has_begun = new.tenure().since != old.tenure().since;
     must!(has_begun || memory(new) == memory(old), "one tenure would have two shared memories");
     for (lane, old) in &old.starts {

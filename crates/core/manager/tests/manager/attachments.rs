@@ -347,7 +347,9 @@ fn no_destination_is_trusted_until_every_gateway_has_named_its_guests_of_release
 
 #[test]
 fn a_full_list_of_orphans_refuses_a_delete_and_forgets_nobody() {
-    let mut world = offered();
+    let mut world = crate::unfinished::amid_an_upgrade();
+    ["b", "c"].into_iter().for_each(|it| _ = start(&mut world, 0, it, 1));
+    world.volume(0, attach("a", false));
     let delete = || Request::Delete { name: "db".into(), id: None, with_snapshots: true };
     make_now(&mut world, "a", Move::RemoteClient(true));
     let first = world.volume(0, detach(true));

@@ -1,19 +1,38 @@
 //! A drive that was copied to another medium takes its original's place only if no group needs that.
 
-use holdfast_map::Endpoint;
-use holdfast_wire::control::{Author, LeaseRequest, Medium, Standing, ToManager};
+use holdfast_manager::api::{DriveCondition, DriveStatus};
+use holdfast_map::{Endpoint, Start};
+use holdfast_wire::control::{Author, LeaseRequest, Medium, Past, Standing, Starter, ToManager};
 
 use crate::map::without;
+use crate::server::Bay;
 use crate::world::World;
 
-fn standing_of_a_duplicate(others_run: bool) -> Standing {
+fn starter(footing: u128, opening: Option<u64>) -> Starter {
+    Starter { footing: Some(Medium(footing)), opening }
+}
+
+fn after_a_fifth_start() -> World {
     let mut world = World::healthy(3, 3, 1);
+    let bay = &mut world.servers[0].bays[0];
+    (bay.starts, bay.starter, bay.known_starts) = (5, starter(1, Some(1)), None);
+    world.run(2);
+    world
+}
+
+fn standing_of_a_duplicate(others_run: bool) -> Standing {
+    standing_of(others_run, |bay| bay.is_duplicate = true)
+}
+
+fn standing_of(others_run: bool, change: impl FnOnce(&mut Bay)) -> Standing {
+    let mut world = after_a_fifth_start();
     world.servers[0].up = false;
     world.run(5);
     world.servers.iter_mut().skip(1).for_each(|it| it.up = others_run);
     world.run(5);
     let bay = &mut world.servers[0].bays[0];
-    (bay.is_duplicate, bay.known_starts) = (true, None);
+    bay.known_starts = None;
+    change(bay);
     world.servers[0].up = true;
     world.run(2);
     world.servers[0].bays[0].standing
@@ -59,5 +78,42 @@ fn an_earlier_start_of_a_drive_gets_no_lease_and_changes_no_group() {
             after.counted().all(|it| proposal.counted.contains(&it))
         };
         assert_eq!(is_granted, behind == 0, "lease: {asks_for_lease}");
+    }
+}
+
+#[test]
+fn a_displaced_drive_stands_aside_too_unless_an_operator_has_vouched_for_it() {
+    for (past, starts, others_run, expected) in [
+        (Past::Recorded, 4, false, Standing::OriginalIsNeeded),
+        (Past::Recorded, 5, false, Standing::OriginalIsNeeded),
+        (Past::Recorded, 4, true, Standing::Displaced),
+        (Past::Unrecorded, 4, false, Standing::OriginalIsNeeded),
+        (Past::Unrecorded, 5, false, Standing::Displaced),
+        (Past::VouchedFor, 4, false, Standing::Displaced),
+    ] {
+        let change = |it: &mut Bay| (it.medium, it.past, it.starts) = (Medium(7), past, starts);
+        assert_eq!(standing_of(others_run, change), expected, "{past:?} {starts}");
+    }
+}
+
+#[test]
+fn media_of_one_name_are_told_apart_by_their_footings_and_their_openings() {
+    for (said, expected) in [
+        (starter(1, None), Standing::Clear),
+        (starter(1, Some(2)), Standing::Displaced),
+        (starter(2, None), Standing::Displaced),
+    ] {
+        assert_eq!(standing_of(true, |it| it.starter = said), expected);
+    }
+}
+
+#[test]
+fn the_report_of_an_earlier_start_shows_no_drive() {
+    let mut world = after_a_fifth_start();
+    for (count, expected) in [(5, 3), (4, 2)] {
+        world.servers[0].bays[0].start = Start::number(count);
+        world.run(2);
+        let is_up = |it: &&_| matches!(it, DriveStatus { condition: DriveCondition::Up, .. });
+        assert_eq!(world.status(0).drives.iter().filter(is_up).count(), expected);
     }
 }

@@ -215,6 +215,24 @@ fn a_drive_that_is_replaced_again_and_again_has_its_servers_whole_vote() {
     assert!(problems.iter().all(|it| !it.remedy.contains("map confirm")), "{problems:#?}");
 }
 
+/// The report makes managers suspect a twin, whose slot shows nothing.
+#[test]
+fn a_replaced_drive_regains_no_vote_by_a_late_report() {
+    let mut world = with_a_volume(3, 3);
+    let server = &mut world.servers[2];
+    let (from, late) =
+        (Endpoint::Shard(server.id), server.report(&Default::default(), &world.script));
+    server.bays[0] = Bay::blank(DriveId(server.bays[0].drive.0 + 1));
+    server.routes.clear();
+    world.run(3);
+    (0..3).for_each(|manager| world.tell(manager, from, ToManager::Report(late.clone())));
+    world.run(3);
+    world.servers[1].up = false;
+    world.run(10);
+    let problems = world.status(0).problems;
+    assert!(problems.iter().all(|it| !it.remedy.contains("map confirm")), "{problems:#?}");
+}
+
 fn server(number: usize) -> Place {
     Place { kind: PlaceKind::Server, name: format!("server{number}") }
 }

@@ -160,6 +160,29 @@ fn a_copy_that_finds_its_group_behind_is_named_before_it_is_rebuilt_elsewhere() 
 }
 
 #[test]
+fn a_returning_copy_that_names_a_lost_write_stops_its_group_until_an_operator_chooses() {
+    for discard_newer in [false, true] {
+        let mut world = World::healthy(4, 8, 1);
+        let group = world.groups().remove(0);
+        let write = Epoch { config: group.config, round: 1 }.at(1);
+        world.script.written_in.insert(group.id, group.config);
+        world.servers.iter_mut().for_each(|it| it.bays[0].marks.raise(&group, write));
+        let (ahead, _) = find_the_group_behind(&mut world);
+        assert_eq!(world.groups()[0].behind, Some(write));
+
+        let stall = holdfast_wire::control::Stall::BehindGateway { saved: write, holder: None };
+        world.script.primaries_say = Some(CopyState::Stalled(stall));
+        world.run(3);
+        assert_says(&world.status(0), "which a copy that was away has");
+        let (groups, keep_old_data) = (vec![group.id], !discard_newer);
+        let choice = AcceptLoss { groups, discard_newer, keep_old_data, ..AcceptLoss::default() };
+        world.call(0, Request::AcceptLoss(choice)).unwrap();
+        let group = world.groups().remove(0);
+        assert_eq!((group.counts(ahead), group.lost.is_some()), (keep_old_data, keep_old_data));
+    }
+}
+
+#[test]
 fn such_a_copy_stays_a_member_if_the_record_has_no_room_for_its_name() {
     let mut world = World::healthy(4, 8, 1);
     let mut group = world.groups().remove(0);

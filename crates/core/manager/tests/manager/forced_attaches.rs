@@ -2,8 +2,9 @@
 
 use holdfast_manager::api::AttachmentState::{Active, Deposed};
 use holdfast_manager::api::ErrorKind;
+use holdfast_map::Move;
 
-use crate::attachments::{attach_for, detached, invite, migrating, states};
+use crate::attachments::{attach_for, detached, invite, make_now, migrating, states};
 use crate::late_calls::revision;
 use crate::volumes::attach;
 
@@ -21,4 +22,19 @@ fn it_shuts_out_every_other_host_but_none_that_is_invited_later() {
     assert_eq!(states(&world.volume(0, attach("a", true))), [("a", Active), ("b", Deposed)]);
     world.volume(0, invite("c"));
     assert_eq!(world.call_as_of(0, attach("a", true), seen).unwrap_err().kind, ErrorKind::Outdated);
+}
+
+#[test]
+fn only_a_repeat_spares_the_guest_that_force_has_promoted() {
+    let mut world = detached();
+    world.volume(0, attach_for("a", Some("vm"), None));
+    world.volume(0, attach_for("b", Some("vm"), None));
+    let destination =
+        make_now(&mut world, "a", Move::Hear { is_qemu: true }).attachments.remove(1).id;
+    let seen = revision(&mut world);
+    assert_eq!(world.volume(0, attach("b", true)).attachments[0].id, destination);
+    world.call_as_of(1, attach("b", true), seen).unwrap();
+    let taken = world.volume(0, attach("b", true));
+    assert_eq!(states(&taken), [("b", Active), ("a", Deposed), ("b", Deposed)]);
+    assert_eq!(taken.deposed[1].id, destination);
 }

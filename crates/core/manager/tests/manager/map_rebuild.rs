@@ -162,6 +162,19 @@ fn two_absent_racks_are_named_and_an_old_image_does_not_stand_in_for_one() {
 }
 
 #[test]
+fn a_start_that_only_a_peer_knows_of_is_in_the_rebuilt_map() {
+    let mut world = World::healthy(3, 3, 1);
+    let drive = world.servers[0].bays[0].drive;
+    lose_etcd_and_managers(&mut world);
+    let sites = world.servers[1].routes.values_mut().flat_map(|it| &mut it.sites);
+    sites.filter(|it| it.drive == drive).for_each(|it| it.start = holdfast_map::Start::number(9));
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.servers[0].bays[0].known_starts = None;
+    world.run(5);
+    assert_eq!(world.servers[0].bays[0].known_starts, Some(9));
+}
+
+#[test]
 fn what_a_newer_release_wrote_is_neither_rebuilt_over_nor_left_out() {
     let mistakes: [fn(&mut World); 3] = [
         |world| {

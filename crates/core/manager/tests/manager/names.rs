@@ -1,6 +1,6 @@
 //! A volume takes another name.
 
-use holdfast_manager::api::{ErrorKind, Request, VolumeInfo};
+use holdfast_manager::api::{ErrorKind, Request, TrashRequest, VolumeInfo};
 
 use crate::intents::assert_waits;
 use crate::late_calls::revision;
@@ -81,4 +81,19 @@ fn a_reload_sees_a_name_pass_to_an_older_volume() {
     world.run(20);
     assert_eq!(world.volume(1, Request::Show { name: "db".into() }).id, old.id);
     assert!(!world.managers[1].watch_stalled, "it has not loaded the map again");
+}
+
+#[test]
+fn a_serial_number_follows_neither_the_trashs_name_nor_an_imports() {
+    let mut world = World::healthy(3, 3, 1);
+    let name = "harrowgate-postgres-data";
+    let db = world.volume(0, create(name, SIZE, 1));
+    let serials = [None, Some("old".to_owned())].map(|to| {
+        run(&mut world, [crate::trash::trash(name)]);
+        let undelete = TrashRequest::Undelete { id: db.id.to_string(), name: to };
+        world.volume(0, Request::Trash(undelete)).serial
+    });
+    assert_eq!(serials, [&db.serial, "old"]);
+    let new = world.volume(0, create("_importing.customer-db1", SIZE, 2));
+    assert_eq!(new.serial, new.name[..20]);
 }

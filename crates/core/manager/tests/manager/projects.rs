@@ -2,7 +2,7 @@
 
 use holdfast_manager::api::*;
 
-use crate::attachments::{invite, make_now, offered, show};
+use crate::attachments::{attach_for, invite, make_now, offered, show};
 use crate::intents::assert_waits;
 use crate::late_calls::revision;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
@@ -265,6 +265,64 @@ fn no_tenant_can_take_or_probe_a_name_with_anothers_prefix() {
     assert!(
         answers[0] == answers[2] && answers[0].iter().all(|it| it.kind == ErrorKind::Forbidden)
     );
+}
+
+#[test]
+fn nor_the_shortened_name_of_anothers_import() {
+    let mut world = World::healthy(3, 3, 1);
+    let rival = project(&mut world, "rival", Quota::default()).id;
+    for owner in ["acme", "5f2c9e81b7a04d36a1c8e0d97b3f4a62", "rival--with-a-longer-name"] {
+        let own = project(&mut world, owner, Quota::default()).id;
+        let name = import_name(&format!("{:x<48}", format!("{owner}--"))).unwrap();
+        let refused = world.call_within(&rival, create_in("rival", &name)).unwrap_err();
+        assert_eq!(refused.kind, ErrorKind::Forbidden);
+        world.call_within(&own, create_in(owner, &name)).unwrap();
+    }
+}
+
+#[test]
+fn a_tenants_ended_attachments_are_bounded_and_stop_only_its_own_deletes() {
+    let mut world = offered();
+    let rival = project(&mut world, "rival", Quota::default()).id;
+    let names = Vec::from_iter((0..17).map(|it| format!("v{it}")));
+    let take_over = |name: &str, guest| {
+        let (gateway, holder) = (Some("a".into()), Some(format!("vm{guest}")));
+        let how = Attach { gateway, holder, force: true, ..Attach::default() };
+        Request::Attach { name: name.into(), how }
+    };
+    names.iter().for_each(|it| drop(world.volume(0, create_in("rival", it))));
+    for guest in 0..256 {
+        let calls = Vec::from_iter(names.iter().map(|it| world.ask(0, take_over(it, guest))));
+        calls.into_iter().for_each(|it| drop(world.answer(it).unwrap()));
+    }
+    let detach = |world: &mut World, name: &str| {
+        world.volume(0, Request::Detach { name: name.into(), force: true }).deposed.remove(0).id
+    };
+    let ids = Vec::from_iter(names.iter().map(|it| detach(&mut world, it)));
+    detach(&mut world, "db");
+    let delete = |name: &str| Request::Delete { name: name.into(), id: None, with_snapshots: true };
+    names[..16].iter().for_each(|it| drop(world.call(0, delete(it)).unwrap()));
+    world.call(0, delete("db")).unwrap();
+    assert_eq!(refusal(&mut world, take_over("v16", 256)), ErrorKind::Conflict);
+
+    world.run(4);
+    lose_etcd_and_managers(&mut world);
+    rebuild(&mut world, 0, APPLY);
+    world.run(10);
+    assert_eq!(refusal(&mut world, delete("v16")), ErrorKind::Conflict);
+    world.call_within(&rival, Request::Release { id: ids[0].clone(), force: true }).unwrap();
+    world.call(0, delete("v16")).unwrap();
+}
+
+#[test]
+fn only_its_own_projects_deleted_volume_holds_up_a_named_guests_migration() {
+    for (owner, migrates) in [("default", false), ("acme", true)] {
+        let mut world = offered();
+        project(&mut world, "acme", Quota::default());
+        run(&mut world, [Request::Detach { name: "db".into(), force: true }, trash("db")]);
+        run(&mut world, [create_in(owner, "db"), attach_for("b", Some("vm"), None)]);
+        assert_eq!(world.call(0, attach_for("c", Some("vm"), None)).is_ok(), migrates);
+    }
 }
 
 #[test]

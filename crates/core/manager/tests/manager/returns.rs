@@ -240,8 +240,7 @@ fn a_volume_in_doubt_that_an_operator_has_purged_goes_with_its_last_clone() {
 }
 
 #[test]
-#[should_panic(expected = "the parent outlasts its last clone")]
-fn known_bug_a_parent_purged_before_a_rebuild_outlasts_its_last_clone() {
+fn a_parent_purged_before_a_rebuild_goes_with_its_last_clone() {
     let delete = |name: &str| Request::Delete { name: name.into(), id: None, with_snapshots: true };
     let found = [snapshot("first"), clone("db@first", "new"), delete("db")];
     let (mut world, _) = rebuilt_unchecked(found, []);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, Epoch, GroupId, Version, VolumeId};
-use holdfast_map::{GroupRecord, KnownVersions, Proposal, Route, ServerId, ShardId};
+use holdfast_map::{GroupRecord, KnownVersions, Proposal, Route, ServerId, ShardId, Start};
 use holdfast_wire::control::Author;
 use holdfast_wire::control::*;
 
@@ -46,6 +46,10 @@ pub struct Bay {
     pub standing: Standing,
     pub medium: Medium,
     pub is_duplicate: bool,
+    pub starter: Starter,
+    pub past: Past,
+    /// What it names in its reports.
+    pub start: Start,
     pub map_versions: KnownVersions,
     pub takes_announcements: bool,
     pub notes_versions: bool,
@@ -69,6 +73,7 @@ pub struct Bay {
     pub is_identified: bool,
     pub headroom: Headroom,
     pub shortage: holdfast_wire::control::Shortage,
+    pub marks: holdfast_map::ProgressMarks,
     pub blocks: u64,
 }
 
@@ -133,6 +138,9 @@ impl Bay {
             standing: Standing::Clear,
             medium: Medium(0),
             is_duplicate: false,
+            starter: Starter::default(),
+            past: Past::default(),
+            start: Start::UNNAMED,
             map_versions: KnownVersions::default(),
             takes_announcements: true,
             notes_versions: true,
@@ -151,6 +159,7 @@ impl Bay {
             is_identified: false,
             headroom: Headroom::Enough,
             shortage: Default::default(),
+            marks: Default::default(),
             blocks: DRIVE_BLOCKS,
         }
     }
@@ -315,6 +324,8 @@ impl Server {
         Enrolment {
             medium: bay.medium,
             is_duplicate: bay.is_duplicate,
+            starter: bay.starter.into(),
+            past: bay.past.into(),
             map_versions: bay.map_versions,
             nonce: bay.starts,
             server: self.name.clone(),
@@ -400,6 +411,7 @@ impl Server {
             Vec::from_iter(bay.kept.iter().filter(|&&id| !is_listed(id)).map(report))
         };
         let describe = |(index, bay): (usize, &Bay)| DriveReport {
+            start: bay.start,
             blocks_beyond: 0,
             arrival: bay.is_identified.then_some(Arrival { drive: bay.drive, is_admitted: true }),
             slot: format!("slot{index}"),
@@ -412,6 +424,7 @@ impl Server {
             full: bay.full,
             headroom: bay.headroom,
             shortage: bay.shortage.clone().into(),
+            marks: bay.marks.clone().into(),
             hiding_trims: script.hiding_trims.clone(),
             copies: routes_of(bay)
                 .map(|route| CopyReport {

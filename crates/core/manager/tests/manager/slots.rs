@@ -31,6 +31,8 @@ fn a_slot_stands_for_its_drained_drive_and_never_for_the_successor() {
         }
         world.servers[0].bays[0] = Bay::blank(NEW);
         world.run(120);
+        let drain = world.call(0, Request::Drain { place: slot.clone() }).unwrap_err().message;
+        assert!(drain.contains("`holdfast drain --drive ID`"), "{drain}");
         if is_drained {
             assert_notes(&world.status(0), &format!("`holdfast remove --drive {old}`"));
             assert_eq!(remove(&mut world, slot.clone()).unwrap(), named(old));

@@ -5,14 +5,23 @@ use std::time::Duration;
 use holdfast_map::Endpoint;
 use holdfast_wire::control::{FromManager, GatewayInfo, Incarnation, Tenure, ToManager};
 
-use crate::volumes::lane;
+use crate::volumes::{date_from_release_1, lane};
 use crate::world::World;
 
 /// Each `uptime` is another process.
-fn ask(world: &mut World, manager: usize, [boot, memory, uptime]: [u64; 3]) -> Option<Tenure> {
+fn ask(world: &mut World, manager: usize, process @ [boot, ..]: [u64; 3]) -> Option<Tenure> {
+    ask_from(world, manager, boot, process)
+}
+
+fn ask_from(
+    world: &mut World,
+    manager: usize,
+    host: u64,
+    [boot, memory, uptime]: [u64; 3],
+) -> Option<Tenure> {
     let incarnation = Incarnation { boot, memory, uptime: Duration::from_secs(uptime) };
     let gateway =
-        GatewayInfo { name: "a".into(), host: boot, incarnation, lanes: 1, socket_dir: "".into() };
+        GatewayInfo { name: "a".into(), host, incarnation, lanes: 1, socket_dir: "".into() };
     world.to_lanes.clear();
     let request =
         ToManager::StartLane { nonce: uptime, gateway, receipt: None, old_guests: vec![] };
@@ -61,4 +70,14 @@ fn a_late_request_from_an_earlier_boot_displaces_nobody() {
     assert_eq!(ask(world, 1, [2, 2, 11]), None);
     assert_eq!(start(world, 3, 3, 12), tenure(2, 0));
     assert_eq!(ask(world, 1, [2, 2, 11]), None);
+}
+
+/// Later, a directory in another place may be an old copy.
+#[test]
+fn a_memory_may_move_only_on_leaving_release_1() {
+    let world = &mut World::healthy(3, 3, 1);
+    assert_eq!(start(world, 1, 1, 10), tenure(1, 0));
+    date_from_release_1(world, "a");
+    let mut moved = |host, uptime| (0..8).find_map(|_| ask_from(world, 0, host, [1, 1, uptime]));
+    assert_eq!([moved(2, 20), moved(1, 30)], [tenure(1, 0), tenure(3, 0)]);
 }

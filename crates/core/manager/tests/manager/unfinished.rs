@@ -75,11 +75,46 @@ fn a_mark_is_void_once_release_2_has_given_the_volume_to_a_guest() {
     for entry in world.etcd.entries.values_mut() {
         if let Some(at) = entry.value.windows(FILLER.len()).position(|it| it == FILLER.as_bytes()) {
             entry.value[at] = b'a';
+            // A guest's generation is later than the filler's.
+            let mark = entry.value.windows(13).position(|it| it == b"overwritten\x011").unwrap();
+            entry.value[mark + 12] = b'0';
         }
     }
     world.managers.fill_with(|| ManagerNode::new(world.now));
     world.run(10);
     assert_eq!(show(&mut world).unfinished, None);
+    let forced = world.volume(0, Request::Detach { name: "db".into(), force: true });
+    assert_eq!(forced.unfinished, None);
+}
+
+/// The managers are new, and release 2 is active.
+pub fn amid_an_upgrade() -> World {
+    let mut world = World::new(3, 3, 1);
+    let old = holdfast_wire::Build { release: holdfast_wire::Release::TWO, commit: 1 };
+    for manager in &mut world.managers {
+        for server in &world.servers {
+            manager.core.handle_build(holdfast_map::Endpoint::Shard(server.id), old);
+        }
+    }
+    world.run_until_healthy(20);
+    start(&mut world, 0, "a", 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    world
+}
+
+#[test]
+fn release_2s_command_finishes_by_a_release_and_is_refused_once_the_upgrade_is_over() {
+    let old = || attach_for("a", Some("unfinished-import/2027-01-09T16:48:08.123456789Z"), None);
+    let mut world = amid_an_upgrade();
+    fill_and_release(&mut world, false);
+    assert_eq!(show(&mut world).unfinished, Some(Unfinished::Mixed));
+    run(&mut world, [old(), Request::Detach { name: "db".into(), force: true }]);
+    assert_eq!(show(&mut world).unfinished, Some(Unfinished::Mixed));
+    let id = world.volume(0, old()).attachments.remove(0).id;
+    run(&mut world, [Request::Release { id, force: false }]);
+    assert_eq!(make_now(&mut world, "a", Move::Yield).unfinished, None);
+
+    assert_eq!(refusal(&mut detached(), old()), ErrorKind::Invalid);
 }
 
 #[test]

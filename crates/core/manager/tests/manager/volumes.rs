@@ -285,13 +285,9 @@ fn a_lane_is_sent_only_the_grants_that_have_changed() {
     assert_eq!(grants(&mut world, "host").len(), 2, "a restarted lane has none");
 }
 
-/// While any gateway may have guests of release 1, every grant says that one may have been deposed.
-#[test]
-fn a_grant_is_sent_again_when_another_gateway_has_been_upgraded() {
-    let mut world = World::healthy(3, 3, 1);
-    start(&mut world, 0, "host", 1);
-    start(&mut world, 0, "old", 1);
-    let is_old = |value: &[u8]| value.windows(4).any(|it| it == b"\x03old");
+pub fn date_from_release_1(world: &mut World, gateway: &str) {
+    let name = [&[gateway.len() as u8], gateway.as_bytes()].concat();
+    let is_old = |value: &[u8]| value.windows(name.len()).any(|it| it == name);
     let mut entries = world.etcd.entries.iter();
     let (key, entry) = entries.find(|it| it.0.contains("gateway") && is_old(&it.1.value)).unwrap();
     let (key, mut value) = (key.clone(), entry.value.clone());
@@ -299,6 +295,15 @@ fn a_grant_is_sent_again_when_another_gateway_has_been_upgraded() {
     let writes = vec![holdfast_manager::etcd::Change { key, value: Some(value) }];
     world.etcd.transact(&[holdfast_manager::etcd::Swap { guards: Vec::new(), writes }]);
     world.run(1);
+}
+
+/// While any gateway may have guests of release 1, every grant says that one may have been deposed.
+#[test]
+fn a_grant_is_sent_again_when_another_gateway_has_been_upgraded() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "host", 1);
+    start(&mut world, 0, "old", 1);
+    date_from_release_1(&mut world, "old");
     world.volume(0, create("db", SIZE, 1));
     let how = Attach { gateway: Some("host".into()), ..Attach::default() };
     world.volume(0, Request::Attach { name: "db".into(), how });

@@ -1,8 +1,8 @@
 //! Taking over as a group's primary because one gateway says that it cannot reach the usual one.
 //!
 //! Invariant: nobody can check such a complaint, so each gateway has a budget of takeovers at each
-//! copy. The takeover that uses up the budget lasts until there is budget again. A gateway whose
-//! path really is broken is therefore always served, and one that lies seldom moves a primary.
+//! copy. Beyond that, it must let each primary lead for a while, and the lead is not handed back until there is
+//! budget again. So a gateway whose paths really fail is always served, and one that lies seldom moves a primary.
 //! Any takeover lasts for as long as the complaint is repeated.
 
 use std::collections::BTreeMap;
@@ -31,6 +31,8 @@ struct StandIn {
     refilled_at: BTreeMap<GatewayId, Time>,
     stays_until: Time,
     reminded_until: Time,
+    /// The primary, and since when this copy has known of it.
+    led_by: (DriveId, Time),
     complaints: Option<Complaints>,
 }
 
@@ -72,22 +74,27 @@ impl StandIns {
         stand_in.refilled_at.retain(|_, at| *at > now);
         let refilled_at = stand_in.refilled_at.get(&gateway);
         let has_budget = refilled_at.is_none_or(|&at| now >= usable_at(at, silence));
-        if has_budget {
+        let is_admitted = has_budget || now - stand_in.led_by.1 >= silence * SHORT_STAY;
+        if is_admitted {
             stand_in.proposed = Some((gateway, record.config));
         }
-        has_budget
+        is_admitted
     }
 
     /// Charges the gateway if this record is the takeover that was proposed for it.
     pub fn note_record(&mut self, now: Time, silence: Duration, record: &GroupRecord, me: DriveId) {
         let Some(stand_in) = self.0.get_mut(&record.id) else { return };
+        if record.primary != stand_in.led_by.0 {
+            stand_in.led_by = (record.primary, now);
+        }
         if record.primary != me {
             (stand_in.stays_until, stand_in.reminded_until) = (now, now);
         }
         let proposed = stand_in.proposed.take_if(|(_, config)| *config < record.config);
         if let Some((gateway, _)) = proposed.filter(|_| record.primary == me) {
             let refilled_at = stand_in.refilled_at.entry(gateway).or_default();
-            *refilled_at = now.max(*refilled_at) + silence * REFILL;
+            let if_empty = now + silence * REFILL * BUDGET;
+            *refilled_at = if_empty.min(now.max(*refilled_at) + silence * REFILL);
             let next_takeover = usable_at(*refilled_at, silence);
             stand_in.stays_until = next_takeover.max(now + silence * SHORT_STAY);
         }
@@ -160,6 +167,25 @@ mod tests {
             stand_ins.note_record(now, SILENCE, &record, me);
         }
         assert_eq!(takeovers, BUDGET + 4);
+    }
+
+    #[test]
+    fn a_gateway_whose_paths_flap_is_slowed_and_never_refused() {
+        let (me, mut stand_ins, mut now) = (DriveId(2), StandIns::default(), Time(0));
+        let members = [1, 2, 3].map(|n| (DriveId(n), holdfast_map::RackId(n)));
+        let mut record = GroupRecord::found(GroupId(0), &members);
+        for flap in 0..100 {
+            let mut waited = 0;
+            while !stand_ins.admit(now, SILENCE, &record, GatewayId(1)) {
+                (now, waited) = (now + SILENCE, waited + 1);
+            }
+            assert_eq!(waited, if flap < BUDGET { 0 } else { SHORT_STAY });
+            for primary in [me, DriveId(3)] {
+                assert!(!stand_ins.stays(now + SILENCE * REFILL, record.id), "its debt grows");
+                (record.config, record.primary) = (record.config + 1, primary);
+                stand_ins.note_record(now, SILENCE, &record, me);
+            }
+        }
     }
 
     /// A primary hands over to nobody while it stays, so a drain of its drive waits too.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use holdfast_block::{Epoch, GroupId, Version};
 use holdfast_format::{Format, Release, Since, Unreadable};
 use holdfast_map::GroupRecord;
+pub use holdfast_store::OF_THE_DRIVE;
 use holdfast_store::{Change, Refusal, Store};
 use holdfast_wire::peer::{Break, Delta, Fence, FenceRoom, Lineage, Stretch};
 use serde::de::DeserializeOwned;
@@ -14,9 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use super::doubt::Doubt;
 use crate::context::Context;
-
-/// The group under which a drive keeps the metadata that belongs to none of its copies.
-pub const OF_THE_DRIVE: GroupId = GroupId(u32::MAX - 1);
 
 const HARD_STATE: u64 = 0;
 const LINEAGE: u64 = 1;

@@ -61,7 +61,7 @@ pub fn find(record: &GroupRecord, answers: &Answers) -> Search {
         if matches!(search, Search::Found(_)) && links.is_some_and(|links| !links.is_empty()) {
             continue;
         }
-        let second = match proof(record, answers, latest, &own) {
+        let second = match proof(record, answers, (latest, &own), successor) {
             Some(Seconded::AsItIs) => None,
             Some(Seconded::AfterRollingForward(second)) => Some(second),
             None if matches!(search, Search::Found(_)) => continue,
@@ -198,8 +198,8 @@ fn has_all_of(
 fn proof(
     record: &GroupRecord,
     answers: &Answers,
-    drive: DriveId,
-    own: &ReplicaInfo,
+    (drive, own): (DriveId, &ReplicaInfo),
+    successor: DriveId,
 ) -> Option<Seconded> {
     if record.trusted == Some(drive) {
         return Some(Seconded::AsItIs);
@@ -207,6 +207,7 @@ fn proof(
     // Racks get their power back one by one. Counted copies that return lose nothing, while a
     // successor gives up the blocks beneath its own cut-off writes.
     let is_too_soon = own.delta.is_some_and(|it| !it.is_of_survivor) && !record.copies_written_off;
+    let is_too_soon = is_too_soon && !follows_a_lone_voter(record, answers, successor, own);
     // One idle drive could be an old image.
     if is_too_soon || !is_up_to_date(record, answers, drive, own, 2) {
         return None;
@@ -215,6 +216,26 @@ fn proof(
         true => Some(Seconded::AsItIs),
         false => second::find(record, answers, (drive, own)),
     }
+}
+
+/// Whether all counted copies but one have yet to activate, and the successor has no write that was cut off.
+/// The group then still had only a lone survivor, and gives up no block by going on without it.
+fn follows_a_lone_voter(
+    record: &GroupRecord,
+    answers: &Answers,
+    successor: DriveId,
+    latest: &ReplicaInfo,
+) -> bool {
+    let of = |drive| answers.iter().find(|it| it.0 == drive).map(|it| it.1);
+    let is_new = |drive| of(drive).is_some_and(|it| !it.outdated && !votes(record, drive, it));
+    // An image from before its activation looks new too, but a write would have waited for that.
+    let is_unwritten = |since| latest.head.epoch.config < since;
+    let others = record.members.iter().filter(|it| {
+        it.counted_since.is_some_and(|since| !(is_new(it.drive) && is_unwritten(since)))
+    });
+    record.counted().any(is_new)
+        && others.count() == 1
+        && of(successor).is_some_and(|it| !latest.lineage.may_lack(it.head))
 }
 
 /// The second, or the successor if it was a witness of the same epoch and has more of it. The delta

@@ -1,7 +1,7 @@
 //! What a set of answers allows a group to do.
 //!
 //! Invariant: an authority holds every write that was ever reported durable, even if one copy is
-//! an old image that nothing has exposed.
+//! an old image that nothing has exposed. However many are, no history goes on that lacks the group's mark.
 
 use std::cmp::Reverse;
 
@@ -63,6 +63,9 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
         Seconded::AsItIs => None,
     };
     match doubt::resolve(record, answers, authority, second) {
+        Ok(second) if !reaches_the_mark(answers, authority, second) => {
+            return without_authority(record, answers, &voters);
+        }
         Ok(None) => {}
         Ok(Some(second)) => return Verdict::RollForward { authority, second },
         Err(stall) => return Verdict::Stalled(stall),
@@ -117,7 +120,6 @@ fn without_authority(
     answers: &[(DriveId, &ReplicaInfo)],
     voters: &[DriveId],
 ) -> Verdict {
-    let heard = || answers.iter().map(|&(drive, _)| drive);
     // An operator is offered only a survivor that nobody can show to be an old image.
     let is_exposed = |own: &ReplicaInfo| answers.iter().any(|(_, said)| proves_old(said, own));
     let is_old = |&&(drive, said): &&(_, &ReplicaInfo)| voters.contains(&drive) && is_exposed(said);
@@ -134,6 +136,15 @@ fn without_authority(
     } else {
         voters.to_vec()
     };
+    too_few_votes(record, answers, voters)
+}
+
+fn too_few_votes(
+    record: &GroupRecord,
+    answers: &[(DriveId, &ReplicaInfo)],
+    voters: Vec<DriveId>,
+) -> Verdict {
+    let heard = || answers.iter().map(|&(drive, _)| drive);
     let outdated =
         heard().filter(|it| record.member(*it).is_some() && !voters.contains(it)).collect();
     let missing = record.awaited().filter(|&drive| heard().all(|it| it != drive)).collect();
@@ -145,8 +156,25 @@ fn succeed(
     answers: &[(DriveId, &ReplicaInfo)],
     found: Succession,
 ) -> Verdict {
-    doubt::resolve(record, answers, found.latest, found.second)
-        .map_or_else(Verdict::Stalled, |second| Verdict::Succeed(Succession { second, ..found }))
+    doubt::resolve(record, answers, found.latest, found.second).map_or_else(
+        Verdict::Stalled,
+        |second| match reaches_the_mark(answers, found.latest, second) {
+            true => Verdict::Succeed(Succession { second, ..found }),
+            false => too_few_votes(record, answers, Vec::new()),
+        },
+    )
+}
+
+/// Whether the history of `latest` has every marked write, once it has been rolled forward from `second`.
+fn reaches_the_mark(
+    answers: &[(DriveId, &ReplicaInfo)],
+    latest: DriveId,
+    second: Option<DriveId>,
+) -> bool {
+    let of = |drive| answers.iter().find(|it| it.0 == drive).expect("it has answered").1;
+    let head = second.map_or(Version::ZERO, |second| of(second).head);
+    let lineage = of(latest).lineage.clone().extended_to(head);
+    answers.iter().all(|(_, said)| lineage.contains(*said.mark))
 }
 
 /// The copy that the others are made identical to.
@@ -178,7 +206,9 @@ pub fn source(
     let could_be_whole =
         |own: &ReplicaInfo| !own.outdated && answers.iter().all(|(_, said)| !exposes(said, own));
     let mut line = voters.iter().filter(|&&(drive, said)| {
-        !damaged.contains(&drive) && (drive == authority || could_be_whole(said))
+        !damaged.contains(&drive)
+            && (drive == authority || could_be_whole(said))
+            && reaches_the_mark(answers, drive, None)
     });
     let Some(&(drive, own)) = line.next() else {
         return Ok(Source { drive: authority, has_fallback_source: false });
@@ -212,11 +242,30 @@ pub fn proves_old(other: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
     // An accepted loss voids neither of these, but the history that follows it is later than both.
     exposes(other, voter)
         || of_delta.max(other.pruned_through) > voter.head.max(voter.activated.at(0))
+        || !voter.lineage.contains(*other.mark)
 }
 
 /// Whether it is a whole copy of a history that has this write.
 pub fn holds(said: &ReplicaInfo, saved: Version) -> bool {
     said.head.epoch <= said.activated && said.head >= saved && said.lineage.contains(saved)
+}
+
+/// A saved write that every counted copy has voted without, and that a whole member has. Nobody is left to wait for.
+pub fn lost_by_every_voter(
+    record: &GroupRecord,
+    answers: &[(DriveId, &ReplicaInfo)],
+) -> Option<Version> {
+    let lacks = |drive, write| {
+        let may_say = |said| votes(record, drive, said) || record.is_witness(drive);
+        answers
+            .iter()
+            .any(|&(it, said)| it == drive && may_say(said) && !said.lineage.contains(write))
+    };
+    let members = answers
+        .iter()
+        .filter(|(it, said)| record.member(*it).is_some() && holds(said, said.settled));
+    let settled = members.map(|(_, said)| said.settled);
+    settled.filter(|&write| record.awaited().all(|drive| lacks(drive, write))).max()
 }
 
 fn has_the_lost_write(record: &GroupRecord, said: &ReplicaInfo) -> bool {
@@ -295,6 +344,37 @@ mod tests {
     fn the_longest_history_wins() {
         let verdict = judge(&record(&[A, B, C]), &[(A, &at(5)), (B, &at(9)), (C, &at(7))]);
         assert_eq!(verdict, Verdict::Proceed { authority: B });
+    }
+
+    fn marked(sequence: u64, mark: u64) -> ReplicaInfo {
+        ReplicaInfo { mark: EPOCH.at(mark).into(), ..at(sequence) }
+    }
+
+    #[test]
+    fn voters_below_the_mark_wait_for_one_that_reaches_it() {
+        let record = record(&[A, B, C]);
+        let images = [(A, &at(6)), (B, &marked(5, 8))];
+        let stall = Stall::TooFewVotes { voters: vec![], outdated: vec![A, B], missing: vec![C] };
+        assert_eq!(judge(&record, &images), Verdict::Stalled(stall));
+        let all = [images[0], images[1], (C, &at(8))];
+        assert_eq!(judge(&record, &all), Verdict::Proceed { authority: C });
+        assert_eq!(source(&record, &all, C, &[C]).unwrap().drive, C, "an image is the source");
+    }
+
+    #[test]
+    fn an_operator_is_not_offered_a_survivor_below_the_mark() {
+        let stall = Stall::TooFewVotes { voters: vec![], outdated: vec![A], missing: vec![B, C] };
+        assert_eq!(judge(&record(&[A, B, C]), &[(A, &marked(5, 8))]), Verdict::Stalled(stall));
+    }
+
+    #[test]
+    fn a_write_is_lost_only_once_every_counted_copy_has_voted_without_it() {
+        let holder = ReplicaInfo { settled: EPOCH.at(8), ..at(9) };
+        let lost = |answers: &[_]| lost_by_every_voter(&record(&[A, B]), answers);
+        let (image, whole) = (at(5), at(8));
+        assert_eq!(lost(&[(A, &image), (B, &image), (C, &holder)]), Some(EPOCH.at(8)));
+        assert_eq!(lost(&[(A, &image), (C, &holder)]), None);
+        assert_eq!(lost(&[(A, &image), (B, &whole), (C, &holder)]), None);
     }
 
     /// The witness cannot roll it forward, since a merge has pruned objects meanwhile.

@@ -60,12 +60,12 @@ impl Watch {
             return;
         }
         let now = cx.now();
-        let has_budget =
+        let is_admitted =
             cx.local.stand_ins.admit(now, cx.shared.timing.silence, &cx.route.record, lane.gateway);
-        if has_budget {
+        if is_admitted {
             self.config_proposal.hand_over(cx, cx.me(), Rare::PrimaryMovedForGateway);
         } else {
-            let why = "it has complained of one primary after another";
+            let why = "it has complained of one primary after another, and must wait some seconds";
             cx.shared.post.note_refusal(now, lane, volume, why);
         }
     }

@@ -7,7 +7,7 @@ use holdfast_block::{ChecksumKey, DriveId, Time};
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Operation, Request};
 use holdfast_map::ManagerId;
-use holdfast_store::{Identify, Label, Mark, OpenError, Owner};
+use holdfast_store::{Failure, Identify, Label, Mark, OpenError, Owner};
 use holdfast_wire::control::{self, Holder};
 
 use super::alarm::{Alarm, MARK_TAG, mark_in};
@@ -44,6 +44,8 @@ pub enum Outcome {
     /// It is not for this server, until an operator formats or adopts it.
     Declined(String),
     Failed(String),
+    /// Its reads fail for the moment, and nothing is in flight.
+    Erratic,
     /// The drive is in use on another machine that has this server's name.
     NameTaken(String),
 }
@@ -178,6 +180,7 @@ fn unidentified(error: &OpenError, config: &Config, slot: &str) -> Outcome {
     let what = match error {
         OpenError::Blank => "it is blank",
         OpenError::HalfFormatted => "its format was cut short",
+        OpenError::Failed(Failure::ErraticReads) => return Outcome::Erratic,
         _ => return Outcome::Failed(error.to_string()),
     };
     Outcome::Declined(format!("{what}. To use it, {}", command("format", config, slot)))
@@ -197,6 +200,15 @@ pub fn advice_on_duplicate(config: &Config, slot: &str) -> String {
         "it was copied from another device or file, which may have later writes. Start the server \
          that has the original, and nothing is lost. If the original has not run since it was copied, \
          or is gone for good, stop this server and {}. Any later writes are then lost",
+        command("adopt --newest", config, slot)
+    )
+}
+
+pub fn advice_on_displaced(config: &Config, slot: &str) -> String {
+    format!(
+        "a copy of it has run in its place, and may have later writes. Start the server that has the \
+         copy, and nothing is lost. To go back to this one, stop this server, {}, and accept the \
+         loss. Every write that was saved on the copy is then lost",
         command("adopt --newest", config, slot)
     )
 }

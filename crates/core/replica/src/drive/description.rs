@@ -1,7 +1,7 @@
 //! What a drive tells a manager that is rebuilding the map.
 //!
-//! Invariant: answers come from the store alone, and change no copy. So they are the same whether
-//! or not the drive has enrolled, and whatever map the manager has.
+//! Invariant: answers change no copy. Apart from its peers' starts they come from the store alone, so they are the same
+//! whether or not the drive has enrolled, and whatever map the manager has.
 
 use holdfast_block::{Block, GroupId};
 use holdfast_map::Route;
@@ -10,14 +10,20 @@ use holdfast_wire::catalog::{CatalogPart, CopyDescription, DriveDescription};
 use holdfast_wire::control::Enrolment;
 
 use crate::catalog;
-use crate::context::posted_deletes;
+use crate::context::{Local, posted_deletes};
 use crate::copy::metadata::HardState;
 use crate::copy::{saved_fences, saved_routes};
 
-pub fn of_drive(store: &Store, enrolment: Enrolment) -> DriveDescription {
+pub fn of_drive(
+    Local { store, peer_starts, .. }: &Local,
+    enrolment: Enrolment,
+) -> DriveDescription {
     let describe = |&group: &GroupId| {
         let HardState { activated, outdated, .. } = HardState::load(store, group);
-        let (route, head) = (saved_routes::load(store, group), store.head(group));
+        let (mut route, head) = (saved_routes::load(store, group), store.head(group));
+        for site in route.iter_mut().flat_map(|it| &mut it.sites) {
+            site.start = site.start.max(peer_starts.of(site.drive));
+        }
         CopyDescription { group, route, activated, head, outdated }
     };
     let copies = enrolment.groups.iter().map(describe).collect();

@@ -10,9 +10,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_map::{ManagerId, Route};
+use holdfast_map::{ManagerId, Route, Start};
 use holdfast_store::{Entry, Refusal, Store, Ticket};
-use holdfast_wire::control::{self, Holder, Standing, ToManager};
+use holdfast_wire::control::{self, Holder, Past, Standing, ToManager};
 
 use super::contest::{Contest, Verdict};
 use super::medium;
@@ -29,6 +29,8 @@ pub struct Enrolment {
     /// The parts of the request that never change.
     pub form: control::Enrolment,
     step: Step,
+    /// The last start that a manager has said is this one's own.
+    pub accepted: Start,
     /// The request that is out, and when to repeat it.
     asking: Option<(u64, Time)>,
     /// When the last refresh began.
@@ -56,7 +58,7 @@ enum Step {
 pub enum Aside {
     OriginalIsNeeded { known_starts: u64 },
     OriginalIsBack { is_namesake: bool },
-    NamesakeHasStarted,
+    CopyHasStarted { is_namesake: bool },
 }
 
 impl Enrolment {
@@ -65,6 +67,7 @@ impl Enrolment {
         Self {
             form,
             step: Step::Presenting,
+            accepted: Start::UNNAMED,
             asking,
             refreshed_at: Time(0),
             rival_claim: None,
@@ -136,18 +139,17 @@ impl Enrolment {
             return Ok(false);
         }
         // Another has counted the very same start first.
-        let has_lost_a_tie =
-            matches!(self.step, Step::Confirming) && standing == Standing::Displaced;
+        let has_lost_a_tie = standing == Standing::Displaced
+            && (matches!(self.step, Step::Confirming) || medium::past(store) == Past::Recorded);
         let is_outdated = store.starts() < known_starts;
-        let is_outdated = is_outdated || medium::is_duplicate(store, self.form.medium);
+        let is_outdated = is_outdated || medium::is_duplicate(store, &self.form);
         let is_outdated = is_outdated || has_lost_a_tie;
         let site = routes.iter().find_map(|it| it.site(self.form.drive));
         let is_namesake = site.is_some_and(|it| it.shard.server == shared.post.me.server);
-        let is_displaced = standing == Standing::Displaced || known_starts > store.starts();
+        let is_displaced = standing != Standing::Clear || known_starts > store.starts();
         match self.step {
-            // Routes cannot show this, since namesakes have the same shards.
-            _ if self.is_done() && is_namesake && is_displaced => {
-                self.step = Step::StandingAside(Aside::NamesakeHasStarted);
+            _ if self.is_done() && is_displaced => {
+                self.step = Step::StandingAside(Aside::CopyHasStarted { is_namesake });
             }
             Step::Enrolled | Step::RaisingAgain(_) => {}
             Step::StandingAside(Aside::OriginalIsNeeded { known_starts: before })
@@ -204,9 +206,13 @@ impl Enrolment {
                         })?;
                     }
                 }
-                medium::record(store, self.form.medium);
+                medium::record(store, &self.form);
+                self.form.starter.opening = Some(nonce);
                 self.step = Step::Raising(store.set_starts(known_starts.max(store.starts()) + 1)?);
             }
+        }
+        if self.is_done() {
+            self.accepted = Start::number(known_starts);
         }
         Ok(self.is_done())
     }
@@ -249,7 +255,8 @@ impl Enrolment {
         control::Enrolment {
             nonce,
             starts: store.starts(),
-            is_duplicate: medium::is_duplicate(store, self.form.medium),
+            is_duplicate: medium::is_duplicate(store, &self.form),
+            past: medium::past(store).into(),
             groups,
             map_versions: stored_map_versions(store),
             ..self.form.clone()
@@ -267,6 +274,15 @@ mod tests {
     /// One start on this medium, with the count of starts that the managers know. Gives the copy's state,
     /// and whether the start was counted.
     fn start(it: &mut Fixture, step: Step, medium: u128, standing: Standing) -> (HardState, bool) {
+        start_on(it, step, (medium, None), standing)
+    }
+
+    fn start_on(
+        it: &mut Fixture,
+        step: Step,
+        (medium, footing): (u128, Option<u128>),
+        standing: Standing,
+    ) -> (HardState, bool) {
         let form = control::Enrolment {
             nonce: 0,
             server: "server".into(),
@@ -280,6 +296,8 @@ mod tests {
             is_duplicate: false,
             groups: Vec::new(),
             map_versions: Default::default(),
+            starter: control::Starter { footing: footing.map(Medium), opening: None }.into(),
+            past: Default::default(),
         };
         let (shared, store) = (&mut it.shared, &mut it.local.store);
         let (mut enrolment, starts) = (Enrolment::new(shared, form), store.starts());
@@ -295,6 +313,31 @@ mod tests {
         for (standing, expected) in [(Standing::Clear, false), (Standing::Displaced, true)] {
             let (copy, is_counted) = start(&mut it, Step::Confirming, 1, standing);
             assert_eq!([copy.outdated, copy.displaced.0, is_counted], [expected; 3]);
+        }
+    }
+
+    #[test]
+    fn a_store_of_release_2_takes_its_first_footing_and_is_a_duplicate_on_any_other() {
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        for (footing, expected) in
+            [(None, false), (Some(5), false), (Some(5), false), (Some(6), true)]
+        {
+            let (copy, _) = start_on(&mut it, Step::Presenting, (1, footing), Standing::Clear);
+            assert_eq!(copy.outdated, expected, "{footing:?}");
+        }
+    }
+
+    /// It may have died just after raising its count, which its clone then counted too.
+    #[test]
+    fn a_displaced_drive_with_the_known_count_is_outdated_unless_an_operator_has_vouched_for_it() {
+        for is_vouched_for in [false, true] {
+            let mut it = Fixture::new(record(&[A, B, C], &[]));
+            start(&mut it, Step::Presenting, 1, Standing::Clear);
+            if is_vouched_for {
+                medium::forget_medium(&mut it.local.store).unwrap();
+            }
+            let (copy, _) = start(&mut it, Step::Presenting, 1, Standing::Displaced);
+            assert_eq!(copy.outdated, !is_vouched_for);
         }
     }
 

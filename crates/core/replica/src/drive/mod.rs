@@ -27,7 +27,7 @@ use std::time::Duration;
 use holdfast_block::{DriveId, Time};
 use holdfast_drive::{Completion, Operation, Request, SyncMethod};
 use holdfast_map::ManagerId;
-use holdfast_store::{OpenOptions, Opener, Recovery, Store};
+use holdfast_store::{Failure, OpenError, OpenOptions, Opener, Recovery, Store};
 use holdfast_wire::control::{self, DriveCounters, DriveReport, DriveState, Holder, Medium};
 
 pub use self::activity::Activity;
@@ -45,11 +45,14 @@ use crate::copy::metadata;
 
 /// While another thread works on it.
 const LOOK_AT_RECOVERY_EVERY: Duration = Duration::from_micros(500);
+const OPEN_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const TAKEN_OVER: &str = "another machine has begun to use this same device, or it has been adopted \
                           there. Do not format it. List it on one server only, and restart that one";
 
 const NAMESAKE_HAS_STARTED: &str = "another server of this name has started a copy of this drive \
     while no manager could hear this one, and has taken its place";
+const COPY_HAS_STARTED: &str = "a copy of this drive was started while no manager could hear this \
+    server, and has taken its place. This one may have newer data, so take it out and keep it";
 const ORIGINAL_IS_BACK: &str =
     "it was copied from a drive that has now started elsewhere. Take it out";
 
@@ -59,6 +62,8 @@ pub struct Device {
     pub blocks: u64,
     pub sync_method: SyncMethod,
     pub medium: Medium,
+    /// As in [`control::Starter`].
+    pub footing: Medium,
 }
 
 pub struct Drive {
@@ -73,6 +78,8 @@ pub struct Drive {
     logged: Activity,
     /// It has nothing to do before this. Every way to change an open drive ends that.
     idle_until: Option<Time>,
+    /// Read errors have ended the last try to open it. The next begins then.
+    open_again_at: Option<Time>,
 }
 
 enum Stage {
@@ -109,6 +116,7 @@ impl Drive {
             in_flight: VecDeque::new(),
             logged: Activity::default(),
             idle_until: None,
+            open_again_at: None,
         }
     }
 
@@ -177,7 +185,8 @@ impl Drive {
             }
             Stage::Unopened(_) | Stage::Failed { .. } | Stage::Refused { .. } => None,
         };
-        for_stage.into_iter().chain(self.alarm.as_ref().and_then(Alarm::wake_at)).min()
+        let again = self.open_again_at.filter(|&at| now < at);
+        for_stage.into_iter().chain(again).chain(self.alarm.as_ref().and_then(Alarm::wake_at)).min()
     }
 
     pub fn activity(&self) -> Activity {
@@ -254,18 +263,27 @@ impl Drive {
                     Some(Outcome::Declined(reason)) => Ok(Stage::Unopened(reason)),
                     Some(Outcome::NameTaken(reason)) => Ok(Stage::Refused { reason, is_name_taken: true }),
                     Some(Outcome::Failed(reason)) => Err(reason),
+                    Some(Outcome::Erratic) => {
+                        self.open_later(shared.now);
+                        Ok(Stage::Arriving(Box::new(Arrival::new(config, self.device.blocks))))
+                    }
                 }
             }
-            (Stage::Recovering(_, recovery), None) => match recovery.poll_done() {
+            (&mut Stage::Recovering(reported, ref mut recovery), None) => match recovery.poll_done() {
                 None => return false,
                 Some(Ok(store)) => metadata::check_format(&store).map(|()| {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
-                    if medium::is_duplicate(&store, self.device.medium) {
+                    let open = OpenDrive::new(shared, config, &self.slot, store, self.device);
+                    if open.is_duplicate() {
                         let advice = arrival::advice_on_duplicate(config, &self.slot);
                         tracing::warn!(slot = self.slot, "unless the drive can catch up from others: {advice}");
                     }
-                    Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store, self.device)))
+                    Stage::Open(Box::new(open))
                 }),
+                Some(Err(OpenError::Failed(Failure::ErraticReads))) => {
+                    self.open_later(shared.now);
+                    Ok(Stage::Recovering(reported, self.recover(shared, config)))
+                }
                 Some(Err(error)) => Err(error.to_string()),
             },
             (Stage::Open(open), None) => match (open.advance(shared, config), open.displaced_by) {
@@ -274,9 +292,10 @@ impl Drive {
                         self.alarm = None;
                         Ok(Stage::Refused { reason: ORIGINAL_IS_BACK.into(), is_name_taken: is_namesake })
                     }
-                    Some(Aside::NamesakeHasStarted) => {
+                    Some(Aside::CopyHasStarted { is_namesake }) => {
                         self.alarm = None;
-                        Ok(Stage::Refused { reason: NAMESAKE_HAS_STARTED.into(), is_name_taken: true })
+                        let reason = if is_namesake { NAMESAKE_HAS_STARTED } else { COPY_HAS_STARTED };
+                        Ok(Stage::Refused { reason: reason.into(), is_name_taken: is_namesake })
                     }
                     _ => return has_worked,
                 },
@@ -297,6 +316,12 @@ impl Drive {
         }
         shared.post.has_news = true;
         true
+    }
+
+    fn open_later(&mut self, now: Time) {
+        if self.open_again_at.replace(now + OPEN_AGAIN_AFTER).is_none() {
+            tracing::error!(slot = self.slot, "{}", Failure::ErraticReads);
+        }
     }
 
     fn recover(&self, shared: &mut Shared, config: &Config) -> Box<dyn Recover> {
@@ -324,6 +349,7 @@ impl Drive {
             return Some(request);
         }
         let request = match &mut self.stage {
+            _ if self.open_again_at.is_some_and(|at| now < at) => None,
             Stage::Arriving(arrival) => arrival.poll_io(now),
             Stage::Recovering(_, recovery) => recovery.poll_io(),
             Stage::Open(open) => open.poll_io(now),
@@ -358,44 +384,35 @@ impl Drive {
 
     /// Runs timers, and says whether any of them is close.
     pub fn tick(&mut self, shared: &mut Shared) -> bool {
-        let oldest = self.in_flight.front().map(|&(_, sent)| shared.now - sent);
+        let erratic = self.store().and_then(Store::erratic_since);
+        let oldest = self.in_flight.front().map(|&(_, sent)| sent).into_iter().chain(erratic).min();
+        let oldest = oldest.map(|since| shared.now - since);
         self.open().is_some_and(|open| open.tick(shared, oldest.unwrap_or_default()))
     }
 
     pub fn report(&mut self, shared: &mut Shared, config: &Config) -> DriveReport {
+        let starting = match self.open_again_at {
+            Some(_) => DriveState::Failed(Failure::ErraticReads.to_string()),
+            None => DriveState::Starting,
+        };
         let (drive, arrival, state) = match &mut self.stage {
             // Without its id, so that the original is not refused as a second user of that.
             Stage::Open(open) if open.aside().is_some() => {
-                (None, None, DriveState::Unopened(arrival::advice_on_duplicate(config, &self.slot)))
+                let advice = match open.is_duplicate() {
+                    true => arrival::advice_on_duplicate(config, &self.slot),
+                    false => arrival::advice_on_displaced(config, &self.slot),
+                };
+                (None, None, DriveState::Unopened(advice))
             }
             Stage::Open(open) => return open.report(shared),
-            Stage::Arriving(arrival) => (None, arrival.report(), DriveState::Starting),
-            Stage::Recovering(arrival, _) => (None, *arrival, DriveState::Starting),
+            Stage::Arriving(arrival) => (None, arrival.report(), starting),
+            Stage::Recovering(arrival, _) => (None, *arrival, starting),
             Stage::Unopened(reason) | Stage::Refused { reason, .. } => {
                 (None, None, DriveState::Unopened(reason.clone()))
             }
             Stage::Failed { id, reason } => (*id, None, DriveState::Failed(reason.clone())),
         };
-        DriveReport {
-            slot: self.slot.clone(),
-            drive,
-            arrival,
-            state,
-            capacity_blocks: 0,
-            used_blocks: 0,
-            blocks_beyond: 0,
-            full: false,
-            headroom: Default::default(),
-            hiding_trims: Default::default(),
-            shortage: Default::default(),
-            copies: Vec::new(),
-            scrubbed_round: 0,
-            map_versions: Default::default(),
-            losses: Vec::new(),
-            disagreements: Vec::new(),
-            estranged: Vec::new(),
-            counters: DriveCounters::default(),
-        }
+        DriveReport { drive, arrival, ..DriveReport::of_slot(self.slot.clone(), state) }
     }
 }
 

@@ -66,8 +66,9 @@ impl Shard {
             }
             (
                 Endpoint::Manager(id),
-                Message::FromManager(FromManager::Holder { nonce, drive, holder }),
+                Message::FromManager(FromManager::Holder { nonce, drive, holder, marks }),
             ) if nonce == self.config.entropy => {
+                self.shared.marks.merge(&marks);
                 for it in &mut self.drives {
                     it.handle_holder(&mut self.shared, (id, drive), holder.as_ref());
                 }
@@ -144,9 +145,16 @@ impl Shard {
         for open in self.drives.iter_mut().filter_map(Drive::open) {
             endorsed.iter().for_each(|&group| open.wake(&mut self.shared, group));
             match &message {
-                FromManager::Enrolled { nonce, drive, starts, standing, routes, versions }
-                    if *drive == open.id() =>
-                {
+                FromManager::Enrolled {
+                    nonce,
+                    drive,
+                    starts,
+                    standing,
+                    routes,
+                    versions,
+                    marks,
+                } if *drive == open.id() => {
+                    self.shared.marks.merge(marks);
                     open.handle_enrolled(
                         &mut self.shared,
                         *nonce,

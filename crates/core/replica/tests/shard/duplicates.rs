@@ -46,13 +46,26 @@ impl Rig {
             while let Some(outgoing) = self.shard.poll_message() {
                 let answer = match outgoing.message {
                     Message::ToManager(ToManager::Claim(Claim { nonce, drive, .. })) => {
-                        FromManager::Holder { nonce, drive, holder: holder.cloned() }
+                        FromManager::Holder {
+                            nonce,
+                            drive,
+                            holder: holder.cloned(),
+                            marks: <_>::default(),
+                        }
                     }
                     Message::ToManager(ToManager::Enrol(said)) => {
                         self.starts = self.starts.max(said.starts);
                         let (nonce, drive, starts) = (said.nonce, said.drive, self.starts);
                         let (routes, versions) = Default::default();
-                        FromManager::Enrolled { nonce, drive, starts, standing, routes, versions }
+                        FromManager::Enrolled {
+                            marks: <_>::default(),
+                            nonce,
+                            drive,
+                            starts,
+                            standing,
+                            routes,
+                            versions,
+                        }
                     }
                     _ => continue,
                 };

@@ -55,6 +55,7 @@ impl Group {
     fn serving() -> Self {
         let sites = [0, 1, 2].map(|it| Site {
             drive: drive_id(it),
+            start: Default::default(),
             rack: RackId(it as u64),
             shard: shard_id(it),
             address: ([127, 0, 0, 1], 7400).into(),
@@ -96,6 +97,7 @@ impl Group {
                     self.tell(
                         from,
                         FromManager::Enrolled {
+                            marks: <_>::default(),
                             nonce,
                             drive,
                             starts,

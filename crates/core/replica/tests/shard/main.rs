@@ -8,6 +8,7 @@ mod opening;
 mod probes;
 mod scrub;
 mod shared_device;
+mod starts;
 mod stints;
 mod twins;
 
@@ -53,7 +54,12 @@ fn answer_claims(shard: &mut Shard, now: Time, holder: Option<&Holder>) {
     }
     for outgoing in Vec::from_iter(std::iter::from_fn(|| shard.poll_message())) {
         if let Message::ToManager(ToManager::Claim(Claim { nonce, drive, .. })) = outgoing.message {
-            let answer = FromManager::Holder { nonce, drive, holder: holder.cloned() };
+            let answer = FromManager::Holder {
+                nonce,
+                drive,
+                holder: holder.cloned(),
+                marks: <_>::default(),
+            };
             shard.handle_message(
                 now,
                 Endpoint::Manager(ManagerId(0)),

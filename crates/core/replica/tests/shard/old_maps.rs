@@ -26,6 +26,7 @@ fn eviction() -> Route {
     let shard = holdfast_map::ShardId { server: holdfast_map::ServerId::named("other"), index: 0 };
     let sites = drives.map(|drive| Site {
         drive,
+        start: Default::default(),
         rack: RackId(drive.0),
         shard,
         address: ([127, 0, 0, 1], 1).into(),
@@ -82,7 +83,14 @@ fn a_peers_route_brings_its_version_but_erases_nothing_and_joins_no_other_histor
     let peer = Endpoint::Shard(eviction().sites[0].shard);
     let mut after_hearing = |route| {
         let (from, to, body) = (DriveId(2), DriveId(1), Body::News(Box::new(route)));
-        let envelope = Envelope { group: GROUP, from, to, epoch: Epoch::ZERO, body };
+        let envelope = Envelope {
+            group: GROUP,
+            from,
+            start: Default::default(),
+            to,
+            epoch: Epoch::ZERO,
+            body,
+        };
         shard.handle_message(now, peer, Message::Peer(envelope));
         run(&mut shard, &mut drives, &mut now);
         let drive = shard.report().drives.remove(0);

@@ -99,6 +99,30 @@ fn an_idle_drive_that_fails_every_write_is_given_up_until_it_takes_one() {
 }
 
 #[test]
+fn a_drive_whose_reads_fail_as_it_opens_is_opened_when_they_work_again() {
+    for good_reads in 0..12 {
+        let (mut drive, mut shard, mut now) = (formatted(1), new_shard(), Time(0));
+        shard.add_drive("erratic".into(), BLOCKS, Default::default());
+        for turn in 0..1000 {
+            now = now + Duration::from_millis(TURN_MILLIS);
+            shard.advance(now);
+            answer_claims(&mut shard, now, None);
+            while let Some((bay, request)) = shard.poll_io() {
+                let fails = turn < 500 && drive.counters().reads >= good_reads;
+                drive.set_faults(Faults { read_error: f64::from(fails), ..Faults::default() });
+                drive.submit(now, request);
+                shard.handle_completion(
+                    now,
+                    bay,
+                    blocking::wait(&mut drive, &mut { now }).unwrap(),
+                );
+            }
+        }
+        assert!(drive.counters().read_errors > 0 && shard.store(Bay(0)).is_some(), "{good_reads}");
+    }
+}
+
+#[test]
 fn slow_writes_or_a_sector_that_takes_none_are_no_hang() {
     let mut rig = Rig::idle_for(3000);
     for millis in [400, 800, 1200, 1600] {

@@ -52,6 +52,7 @@ pub fn first_route() -> Route {
         let server = ServerId::named(if drive == DriveId(1) { "server" } else { "other" });
         Site {
             drive,
+            start: Default::default(),
             rack: RackId(drive.0),
             shard: ShardId { server, index: 0 },
             address: ([127, 0, 0, 1], 1).into(),
@@ -71,6 +72,7 @@ pub fn enrol_with(shard: &mut Shard, now: Time, routes: &[Route]) {
         if let Message::ToManager(ToManager::Enrol(it)) = outgoing.message {
             let (nonce, drive, starts, routes) = (it.nonce, it.drive, it.starts, routes.to_vec());
             let answer = FromManager::Enrolled {
+                marks: <_>::default(),
                 standing: Default::default(),
                 nonce,
                 drive,

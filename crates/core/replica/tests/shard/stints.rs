@@ -26,9 +26,19 @@ impl Follower {
 
     fn tell<T>(&mut self, round: u32, body: Body, pick: fn(Body) -> Option<T>) -> T {
         let (from, to, epoch) = (DriveId(2), DriveId(1), Epoch { config: 1, round });
-        self.ask(Message::Peer(Envelope { group: GROUP, from, to, epoch, body }), |it| {
-            if let Message::Peer(envelope) = it { pick(envelope.body) } else { None }
-        })
+        self.ask(
+            Message::Peer(Envelope {
+                group: GROUP,
+                from,
+                start: Default::default(),
+                to,
+                epoch,
+                body,
+            }),
+            |it| {
+                if let Message::Peer(envelope) = it { pick(envelope.body) } else { None }
+            },
+        )
     }
 
     fn promise(&mut self, round: u32) -> u64 {

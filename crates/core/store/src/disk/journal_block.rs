@@ -10,6 +10,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::Identity;
 
 pub const PIECE_BYTES: usize = (BLOCK_BYTES - size_of::<Header>()) / 2;
+/// The sequence number of a block that is no part of the journal.
+pub const NOWHERE: u64 = u64::MAX;
 const CHECKSUM_BYTES: usize = 8;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -52,7 +54,7 @@ impl<'a> JournalBlock<'a> {
     /// A whole block that belongs nowhere.
     pub fn filler(identity: &Identity) -> [u8; BLOCK_BYTES] {
         let (own, mut block) = (Piece { bytes: &[], ends_frame: true }, [0; BLOCK_BYTES]);
-        Self { session: 0, sequence: u64::MAX, durable: 0, generation: 0, own, previous: own }
+        Self { session: 0, sequence: NOWHERE, durable: 0, generation: 0, own, previous: own }
             .encode(identity, &mut block);
         block
     }

@@ -10,6 +10,7 @@ pub mod mark;
 pub mod node;
 pub mod record;
 pub mod rows;
+pub mod seal;
 pub mod slot;
 pub mod spill;
 pub mod superblock;

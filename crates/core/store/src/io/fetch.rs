@@ -20,9 +20,6 @@ use crate::pages::PageRef;
 
 /// A verdict of damage can be final, so a passing fault must not bring it about.
 pub const ATTEMPTS: u8 = 3;
-/// For a block that recovery cannot read. It may take such a block for a torn write, and so drop
-/// changes for good.
-const ATTEMPTS_IN_RECOVERY: u8 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Want {
@@ -176,6 +173,7 @@ impl<T> Fetcher<T> {
             None => Bytes::from_owner(finished.buffer),
         };
         let start = self.jobs[part.job].wants[part.wants.start].address;
+        let is_unreadable = bytes.is_empty() && part.wants.len() == 1;
         for n in part.wants {
             let job = &mut self.jobs[part.job];
             let Want { address, expect } = job.wants[n];
@@ -187,11 +185,7 @@ impl<T> Fetcher<T> {
                 let is_of_use = is_right || matches!(expect, Expect::Superblock);
                 job.fetched[n] = if is_of_use { Ok(block) } else { Err(Unavailable::Wrong) };
             }
-            let attempts = match self.purpose {
-                Purpose::ReadForRecovery if bytes.is_empty() => ATTEMPTS_IN_RECOVERY,
-                _ => ATTEMPTS,
-            };
-            if !is_right && part.attempt < attempts {
+            if !is_right && !is_unreadable && part.attempt < ATTEMPTS {
                 self.read(io, Part { job: part.job, wants: n..n + 1, attempt: part.attempt + 1 });
             }
         }

@@ -1,12 +1,14 @@
 //! The commit path. What was submitted since the last poll forms a batch: its data goes to the
 //! blocks it was given and its records to the ring, side by side. Then one barrier covers both, or
-//! else each of those writes has FUA and no barrier is needed.
+//! else each of those writes has FUA and no barrier is needed. A seal follows in the same way, and only
+//! then is the batch reported.
 //!
 //! Invariant: `written` passes a batch only when all its writes, and all earlier batches', have
 //! completed, and nothing beyond `written` is durable. A ring block is overwritten only after a durable checkpoint has passed it.
 
 mod barriers;
 mod fillers;
+mod sealer;
 mod unhurried;
 
 use std::collections::VecDeque;
@@ -17,11 +19,13 @@ pub use fillers::Fillers;
 use holdfast_block::Time;
 use holdfast_drive::{Buffer, SyncMethod};
 use rustc_hash::FxHashMap;
+use sealer::Sealer;
 use unhurried::UnhurriedPace;
 
 use crate::disk::journal_block::{JournalBlock, PIECE_BYTES, Piece};
 use crate::disk::layout::Layout;
 use crate::disk::record::Record;
+use crate::disk::seal::Seal;
 use crate::disk::superblock::{MAX_SESSIONS, Superblock};
 use crate::io::{Io, Purpose};
 use crate::{Identity, Ticket};
@@ -78,8 +82,6 @@ pub struct Journal {
     unwritten: FxHashMap<u64, Bytes>,
     /// The last block's piece, for the next block to repeat.
     previous_piece: Vec<u8>,
-    /// Whether no change is newer than the last trailer or durable checkpoint.
-    has_trailer: bool,
 
     batches: VecDeque<Batch>,
     first_batch: u64,
@@ -88,11 +90,12 @@ pub struct Journal {
     closed: Mark,
     written: Mark,
     pub barriers: Barriers,
+    sealer: Sealer,
 }
 
 impl Journal {
-    /// Continues the journal in the superblock's newest session.
-    pub fn new(superblock: &Superblock, previous_piece: Vec<u8>) -> Self {
+    /// Continues the journal in the superblock's newest session, whose first `seal` is durable.
+    pub fn new(superblock: &Superblock, seal: Seal) -> Self {
         let session = superblock.sessions.last().expect("recovery has begun a session");
         let end = Mark { sequence: session.first, ticket: 0 };
         Self {
@@ -109,8 +112,7 @@ impl Journal {
             data: Vec::new(),
             last_batch_changes: 0,
             unwritten: FxHashMap::default(),
-            previous_piece,
-            has_trailer: end.sequence == superblock.journal_start,
+            previous_piece: seal.last_piece.clone(),
             batches: VecDeque::new(),
             first_batch: 0,
             batches_writing: 0,
@@ -118,6 +120,7 @@ impl Journal {
             closed: end,
             written: end,
             barriers: Barriers::new(end),
+            sealer: Sealer::new(seal),
         }
     }
 
@@ -135,7 +138,7 @@ impl Journal {
     pub fn append(&mut self, record: &Record) -> Ticket {
         record.append_to(&mut self.records);
         self.submitted += 1;
-        (self.has_trailer, self.is_hurried) = (false, true);
+        self.is_hurried = true;
         Ticket(self.submitted)
     }
 
@@ -144,7 +147,7 @@ impl Journal {
     }
 
     pub fn durable_ticket(&self) -> u64 {
-        self.barriers.durable().ticket
+        self.sealer.sealed_ticket()
     }
 
     pub fn unwritten(&self, address: u64) -> Option<&Bytes> {
@@ -174,6 +177,12 @@ impl Journal {
         if self.is_hurried && self.may_start_batch() {
             self.close_batch(io, throttle);
         }
+        let durable = self.barriers.durable();
+        self.sealer.poll(io, &self.identity, self.generation, durable, self.written);
+        // A barrier that just missed the seal would cost its commits a whole further flush.
+        if self.sealer.is_writing() && io.sync_method() == SyncMethod::Barrier {
+            return;
+        }
         let is_landing = self.expects_barrier(io.sync_method());
         self.barriers.poll(now, io, self.written, is_landing);
     }
@@ -194,25 +203,17 @@ impl Journal {
         !gathers && self.batches_writing < MAX_BATCHES_WRITING
     }
 
-    /// Whether all is durable, but no journal block says so yet. Until one does, recovery would
-    /// take damage to the last batch for a torn write.
-    pub fn needs_trailer(&self) -> bool {
-        !self.has_trailer && self.records.is_empty() && self.barriers.durable() == self.closed
-    }
-
     /// Whether there are records that no other has come to take along.
     pub fn has_only_unhurried(&self) -> bool {
         !self.is_hurried && !self.records.is_empty() && self.may_start_batch()
     }
 
-    /// When those, or a trailer, may have a write of their own.
+    /// When those may have a write of their own.
     pub fn unhurried_turn(&self) -> Time {
         self.unhurried.next_turn()
     }
 
-    /// With no records, that is a trailer.
     pub fn write_unhurried(&mut self, now: Time, io: &mut Io) {
-        self.has_trailer = self.records.is_empty();
         self.unhurried.take_turn(now);
         self.close_batch(io, false);
     }
@@ -237,11 +238,8 @@ impl Journal {
         self.start = cut.sequence;
         self.generation = generation;
         self.sessions_full = false;
-        self.has_trailer |= cut.ticket == self.submitted;
         while let Some(frame) = self.unsent.pop_front_if(|frame| frame.first < cut.sequence) {
             self.batch(frame.batch).records_sent = true;
-            // Only the superblock now knows of these changes. A trailer will bear witness to it.
-            self.has_trailer = false;
         }
         self.unsent.iter_mut().for_each(|frame| frame.throttled = false);
         self.advance_written(io);
@@ -263,6 +261,11 @@ impl Journal {
 
     pub fn finish_barrier(&mut self, now: Time) {
         self.barriers.finish(now);
+        self.sealer.finish_barrier(&self.barriers);
+    }
+
+    pub fn finish_seal(&mut self, io: &Io) {
+        self.sealer.finish_write(io.sync_method(), &mut self.barriers);
     }
 
     fn batch(&mut self, number: u64) -> &mut Batch {
@@ -294,6 +297,7 @@ impl Journal {
         self.is_hurried = false;
         self.last_batch_changes = self.submitted - self.closed.ticket;
         self.closed = Mark { sequence: first + blocks.blocks() as u64, ticket: self.submitted };
+        self.sealer.add_frame(first, self.closed, self.previous_piece.clone());
         self.batches.push_back(Batch {
             end: self.closed,
             data: self.data.iter().map(|(address, _)| *address).collect(),

@@ -1,4 +1,4 @@
-//! How often the journal is written for nothing but unhurried records, or for a trailer.
+//! How often the journal is written for nothing but unhurried records.
 //!
 //! Invariant: once in each [`PERIOD`], and unused turns are kept for [`SAVED_FOR`]. So a lone record is
 //! written at once, and the next turn is never more than a period after the last.

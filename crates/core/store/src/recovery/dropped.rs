@@ -1,7 +1,7 @@
 //! What a recovery has left out of the store, although it may have been reported durable.
 //!
-//! Invariant: a torn sector may hold anything, so a last frame that has rotted looks like one that a cut
-//! has torn. Both are dropped, and both are reported. Only other drives can tell which it was.
+//! Invariant: a torn sector may hold anything, so only its seal tells a last frame that has rotted from one
+//! that a cut has torn. Where that seal is damaged too, or the release wrote none, only other drives can tell.
 
 use std::collections::BTreeMap;
 

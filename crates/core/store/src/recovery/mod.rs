@@ -1,42 +1,46 @@
-//! Turns a drive into a [`Store`]: barrier, superblock, pages, tails, journal, and then a new session.
+//! Turns a drive into a [`Store`]: barrier, superblock, pages, tails, seals, journal, and then a new session.
 //!
 //! Invariant: nothing is written until the outcome is known to be good, and what is then written
 //! changes no outcome until it is durable, so recovery can be cut at any point and run again.
 
-mod control;
 mod dropped;
 mod identify;
 mod pages;
 mod replay;
+mod seals;
 mod superblocks;
 mod tails;
 
 use std::collections::VecDeque;
 
-use control::Controls;
 pub use dropped::Dropped;
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request, SyncMethod};
 pub use identify::Identify;
 use pages::{Loaded, PageLoader};
 use replay::Replay;
+use seals::Seals;
 use superblocks::{Newest, Search};
 use tails::TailLoader;
 
 use crate::checkpoint::{UpkeepCursors, rewrite_page};
 use crate::compaction::Compactor;
+use crate::disk::layout::SEAL_ADDRESSES;
+use crate::disk::seal::Seal;
 use crate::disk::superblock::{End, Superblock};
 use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
 use crate::journal::{Fillers, Journal};
 use crate::reader::Reader;
 use crate::store::State;
 use crate::tree::Pager;
-use crate::{Label, OpenError, OpenOptions, Store};
+use crate::{Failure, Label, OpenError, OpenOptions, PROBE_ADDRESSES, Store};
 
 /// Reading a few unwanted blocks is cheaper than another request.
 const READ_THROUGH_BLOCKS: u64 = 16;
 /// Sets of blocks in flight, so that the drive and the processor work at the same time.
 const READS_AHEAD: usize = 3;
+/// A recovery has no clock to wait by. So it gives up, when this many controls of one read have failed.
+const MOST_FAILED_CONTROLS: u32 = 8;
 
 /// What a stage needs next.
 enum Need<T> {
@@ -51,12 +55,11 @@ enum Stage {
     Superblocks(Search),
     Pages(Box<PageLoader>),
     Tails(Box<TailLoader>),
+    Seals(Box<(Superblock, Loaded)>),
     Journal(Box<Replay>),
-    /// Writes alternate with barriers: repairs, then each copy of the superblock, then fillers.
+    /// Writes alternate with barriers: repairs, and then each [`Write`].
     Commit {
         recovered: Box<Recovered>,
-        /// The copy to write next.
-        unsent: Option<End>,
         is_flushed: bool,
     },
     Done(Box<Result<Store, OpenError>>),
@@ -68,12 +71,34 @@ struct Recovered {
     loaded: Loaded,
     /// The next generation, with the new session.
     superblock: Superblock,
-    last_piece: Vec<u8>,
+    /// That session's first.
+    seal: Seal,
     dropped: Dropped,
     /// Durable journal blocks that had to be rebuilt.
     rebuilt: u64,
-    /// For the garbled blocks, which are evidence until the superblock is durable.
+    /// For the garbled blocks.
     fillers: Fillers,
+    /// Those that are still to come.
+    writes: VecDeque<Write>,
+}
+
+#[derive(Clone, Copy)]
+enum Write {
+    Superblock(End),
+    Fillers,
+    Seals,
+}
+
+impl Write {
+    /// Garbled blocks that are evidence of a loss stay until the superblock has recorded it. Those that
+    /// are merely torn go before it, since it disowns the seals that say so.
+    fn in_order(has_evidence: bool) -> [Self; 4] {
+        let [front, back] = [End::Front, End::Back].map(Self::Superblock);
+        match has_evidence {
+            true => [front, back, Self::Fillers, Self::Seals],
+            false => [Self::Fillers, front, back, Self::Seals],
+        }
+    }
 }
 
 pub struct Recovery {
@@ -88,7 +113,6 @@ pub struct Recovery {
     /// The copy of that superblock which needs repair.
     ruined: Option<End>,
     damaged_superblocks: u64,
-    controls: Controls,
     /// Sets of blocks that the stage has asked for, oldest first, and the number of the first.
     reads: VecDeque<Option<Fetched>>,
     first_read: u64,
@@ -99,7 +123,8 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn new(blocks: u64, options: OpenOptions) -> Self {
-        let mut io = Io::default();
+        let mut io = Io::new(blocks, SyncMethod::default());
+        io.rereads.add_control(PROBE_ADDRESSES.end - 1);
         io.barrier();
         Self {
             blocks,
@@ -110,7 +135,6 @@ impl Recovery {
             doubt: None,
             ruined: None,
             damaged_superblocks: 0,
-            controls: Controls::default(),
             reads: VecDeque::new(),
             first_read: 0,
             label: None,
@@ -123,25 +147,24 @@ impl Recovery {
     }
 
     pub fn handle_completion(&mut self, completion: Completion) {
+        let tag = completion.tag;
         match self.io.finish(completion) {
-            Ok(finished) if finished.purpose == Purpose::ReadForRecovery => {
-                if finished.buffer.is_empty() {
-                    self.controls.read_failed(&mut self.io);
-                }
+            Ok(Some(finished)) if finished.purpose == Purpose::ReadForRecovery => {
                 if let Some((read, fetched)) =
                     self.fetcher.finish(&mut self.io, &self.key, finished)
                 {
                     self.reads[(read - self.first_read) as usize] = Some(fetched);
                 }
             }
-            Ok(finished) if finished.purpose == Purpose::ReadAsControl => {
-                self.controls.finish(&finished);
+            Ok(None) if self.io.rereads.failed_controls(tag) == MOST_FAILED_CONTROLS => {
+                self.io.give_up(tag);
+                self.stage = Stage::Done(Box::new(Err(Failure::ErraticReads.into())));
             }
+            Ok(None) => self.io.repeat_reads(None),
             Ok(_) => {}
             Err(failure) => self.stage = Stage::Done(Box::new(Err(failure.into()))),
         }
         while self.reads.front().map_or(self.io.is_idle(), Option::is_some)
-            && !self.controls.are_in_flight()
             && !matches!(self.stage, Stage::Done(_) | Stage::Taken)
         {
             let stage = std::mem::replace(&mut self.stage, Stage::Taken);
@@ -170,7 +193,6 @@ impl Recovery {
         let fetched = self.reads.pop_front().flatten();
         self.first_read += u64::from(fetched.is_some());
         let fetched = fetched.unwrap_or_default();
-        self.controls.confirm(&fetched)?;
         Ok(match stage {
             Stage::Flush => Stage::Superblocks(Search::new(self.blocks)?),
             Stage::Superblocks(mut search) => match search.advance(fetched, &self.options)? {
@@ -202,12 +224,15 @@ impl Recovery {
                 }
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;
-                    let sound =
-                        if self.ruined == Some(End::Front) { End::Back } else { End::Front };
-                    self.controls.begin(superblock.address(sound));
-                    Stage::Journal(Box::new(Replay::new(superblock, loaded, self.doubt.take())))
+                    self.read(Seals::wants());
+                    Stage::Seals(Box::new((superblock, loaded)))
                 }
             },
+            Stage::Seals(found) => {
+                let (superblock, loaded) = *found;
+                let seals = Seals::new(&superblock, &fetched);
+                Stage::Journal(Box::new(Replay::new(superblock, loaded, seals, self.doubt.take())))
+            }
             Stage::Journal(mut replay) => match replay.advance(fetched, &self.options)? {
                 Need::Blocks(wants) => {
                     self.read(wants);
@@ -216,27 +241,17 @@ impl Recovery {
                 Need::Nothing(()) => {
                     let recovered =
                         Box::new(replay.finish(&mut self.io, self.ruined, &self.options));
-                    Stage::Commit {
-                        recovered,
-                        unsent: Some(End::Front),
-                        is_flushed: self.io.is_idle(),
-                    }
+                    Stage::Commit { recovered, is_flushed: self.io.is_idle() }
                 }
             },
-            Stage::Commit { recovered, unsent, is_flushed: false } => {
+            Stage::Commit { recovered, is_flushed: false } => {
                 self.io.barrier();
-                Stage::Commit { recovered, unsent, is_flushed: true }
+                Stage::Commit { recovered, is_flushed: true }
             }
-            Stage::Commit { recovered, unsent: Some(end), .. } => {
-                self.io.write_superblock(&recovered.superblock, end);
-                let unsent = (end == End::Front).then_some(End::Back);
-                Stage::Commit { recovered, unsent, is_flushed: false }
-            }
-            Stage::Commit { mut recovered, .. } if !recovered.fillers.are_sent() => {
-                recovered.fillers.send_some(&mut self.io);
-                Stage::Commit { recovered, unsent: None, is_flushed: false }
-            }
-            Stage::Commit { recovered, .. } => {
+            Stage::Commit { mut recovered, .. } => {
+                if recovered.write_next(&mut self.io) {
+                    return Ok(Stage::Commit { recovered, is_flushed: false });
+                }
                 let store =
                     recovered.into_store(self.options.sync_method, self.damaged_superblocks);
                 Stage::Done(Box::new(Ok(store)))
@@ -269,14 +284,34 @@ impl Recovery {
 }
 
 impl Recovered {
+    /// False if nothing is left to write.
+    fn write_next(&mut self, io: &mut Io) -> bool {
+        self.writes.pop_front_if(|it| matches!(it, Write::Fillers) && self.fillers.are_sent());
+        match self.writes.pop_front() {
+            Some(Write::Superblock(end)) => io.write_superblock(&self.superblock, end),
+            Some(Write::Fillers) => {
+                self.fillers.send_some(io);
+                self.writes.push_front(Write::Fillers);
+            }
+            Some(Write::Seals) => {
+                for address in SEAL_ADDRESSES {
+                    let block = self.seal.encode(&self.superblock.identity);
+                    io.write(Purpose::WriteSeal, 0, address, block);
+                }
+            }
+            None => return false,
+        }
+        true
+    }
+
     fn into_store(self, sync_method: SyncMethod, damaged_superblocks: u64) -> Store {
-        let Self { loaded, superblock, last_piece, dropped, rebuilt, .. } = self;
+        let Self { loaded, superblock, seal, dropped, rebuilt, .. } = self;
         let Loaded { index, space, pages, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
             release: superblock.release,
             identity: superblock.identity.clone(),
-            io: Io::committing_by(sync_method),
-            journal: Journal::new(&superblock, last_piece),
+            io: Io::new(superblock.layout.blocks, sync_method),
+            journal: Journal::new(&superblock, seal),
             index,
             space,
             pages,

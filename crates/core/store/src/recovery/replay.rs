@@ -2,7 +2,8 @@
 //!
 //! Invariant: below the durable point every frame counts, and one that is missing is an error.
 //! Above it, a frame counts only if it and its data are whole, and the first that is not ends the
-//! journal for good: the new session owns every block from there on.
+//! journal for good: the new session owns every block from there on. Seals raise the durable point to
+//! all that was reported, so such a frame is in doubt only if its seal may be the one that is missing.
 //!
 //! A gap is believed only once its blocks have been read again, alone, and are still not there.
 //!
@@ -10,15 +11,17 @@
 //! are treated alike throughout.
 //!
 //! Beyond the journal's end the ring has whole blocks of other laps and sessions, or fillers. Anything else, zeros
-//! too, is **garbled**, and may have been a durable frame. Each recovery writes fillers over such blocks.
+//! too, is **garbled**, and may have been a frame. Each recovery writes fillers over such blocks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_drive::Buffer;
 
-use super::{Dropped, Loaded, Need, Recovered};
+use super::seals::Seals;
+use super::{Dropped, Loaded, Need, Recovered, Write};
 use crate::disk::journal_block::{JournalBlock, Piece};
 use crate::disk::record::{Action, Record};
+use crate::disk::seal::Seal;
 use crate::disk::superblock::{End, MAX_SESSIONS, Session, Superblock};
 use crate::io::{ATTEMPTS, Expect, Fetched, Io, Purpose, Want};
 use crate::journal::Fillers;
@@ -27,6 +30,8 @@ use crate::{Failure, OpenError, OpenOptions, Opener};
 /// Read at a time. The scan ends after this many blocks that are blank or old, so a lost
 /// stretch of up to 8 MiB cannot pass for the end.
 const WINDOW_BLOCKS: u64 = 2048;
+/// No block is believed beyond this, so that the next superblock's number stays plausible.
+const MAX_GENERATION: u64 = 1 << 61;
 
 struct Frame {
     first: u64,
@@ -38,6 +43,7 @@ struct Frame {
 pub struct Replay {
     superblock: Superblock,
     loaded: Loaded,
+    seals: Seals,
     requested: u64,
     /// The next block to examine, and the one after the last that was the journal's or was garbled.
     scanned: u64,
@@ -67,8 +73,15 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(superblock: Superblock, loaded: Loaded, doubt: Option<String>) -> Self {
+    pub fn new(
+        superblock: Superblock,
+        loaded: Loaded,
+        seals: Seals,
+        doubt: Option<String>,
+    ) -> Self {
         let start = superblock.journal_start;
+        // Each recovery makes durable all that it keeps.
+        let kept = superblock.sessions.last().map_or(start, |session| session.first.max(start));
         Self {
             loaded,
             requested: start,
@@ -77,9 +90,8 @@ impl Replay {
             gap: None,
             doubted_gap: None,
             is_reading_again: false,
-            // Each recovery makes durable all that it keeps.
-            durable: superblock.sessions.last().map_or(start, |session| session.first.max(start)),
-            generation: superblock.generation,
+            durable: kept.max(seals.end()),
+            generation: superblock.generation.max(seals.generation.min(MAX_GENERATION)),
             partial: (start, Vec::new()),
             previous: (Vec::new(), true),
             frames: VecDeque::new(),
@@ -90,6 +102,7 @@ impl Replay {
             doubt,
             history_lost: false,
             garbled: BTreeSet::new(),
+            seals,
             superblock,
         }
     }
@@ -211,13 +224,25 @@ impl Replay {
         superblock.trim_journal(superblock.journal_start);
         let garbled = self.garbled.range(end..).map(|&it| superblock.layout.journal_address(it));
         let fillers = Fillers::new(&superblock.identity, garbled);
-        Recovered { loaded, superblock, last_piece: self.last_piece, dropped, rebuilt, fillers }
+        let seal = Seal {
+            session: id,
+            generation: superblock.generation,
+            end,
+            next_end: end,
+            last_piece: self.last_piece,
+        };
+        let has_evidence = self.history_lost || dropped != Dropped::NOTHING;
+        let writes = Write::in_order(has_evidence).into();
+        Recovered { loaded, superblock, seal, dropped, rebuilt, fillers, writes }
     }
 
     fn dropped(&self) -> Dropped {
         let index = &self.loaded.index;
         // The last session has disowned the records that said what its recovery dropped.
         let is_unnoted = self.superblock.dropped_at == Some(index.starts);
+        if !is_unnoted && !self.seals.may_cover(self.end) {
+            return Dropped::NOTHING;
+        }
         if is_unnoted || self.gap.is_some_and(|gap| self.garbled.contains(&gap)) {
             return Dropped::Unknown;
         }
@@ -244,12 +269,19 @@ impl Replay {
         let decoded =
             bytes.and_then(|bytes| JournalBlock::decode(&self.superblock.identity, bytes));
         if let Some(block) = decoded {
-            self.generation = self.generation.max(block.generation.min(1 << 61));
+            self.generation = self.generation.max(block.generation.min(MAX_GENERATION));
         } else {
             self.garbled.insert(sequence);
             self.seen = sequence + 1;
         }
         let Some(block) = decoded.filter(|block| self.belongs_at(block, sequence)) else {
+            if self.gap.is_none()
+                && let Some(bytes) = self.seals.piece_of(sequence)
+            {
+                let piece = Piece { bytes: &bytes, ends_frame: true };
+                self.rebuild(sequence, piece);
+                return self.accept(sequence, piece);
+            }
             self.gap.get_or_insert(sequence);
             return Ok(());
         };

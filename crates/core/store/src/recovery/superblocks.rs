@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use super::Need;
 use crate::disk::layout::{MIN_BLOCKS, SUPERBLOCK_SLOTS};
+use crate::disk::seal::Seal;
 use crate::disk::superblock::{
     End, FORMAT_VERSION, Found, MARK_ADDRESS, Superblock, format_of, mark,
 };
@@ -58,6 +59,7 @@ pub struct Search {
     newer_format: Option<u32>,
     /// The front's, then the back's, then the signatures'.
     places: Vec<Place>,
+    front: Fetched,
 }
 
 impl Search {
@@ -72,6 +74,7 @@ impl Search {
             format_of_newest: FORMAT_VERSION,
             newer_format: None,
             places: Vec::new(),
+            front: Fetched::new(),
         })
     }
 
@@ -102,7 +105,7 @@ impl Search {
         match (self.reading, self.newest.take()) {
             (Reading::Nothing, _) => Ok(self.read(Reading::Front, 0..SUPERBLOCK_SLOTS)),
             (Reading::Front, newest) => {
-                self.newest = newest;
+                (self.newest, self.front) = (newest, fetched);
                 Ok(self.read(Reading::Back, formatted - SUPERBLOCK_SLOTS..formatted))
             }
             (Reading::Back, newest)
@@ -151,10 +154,15 @@ impl Search {
         let (front, back) = self.places.split_at(SUPERBLOCK_SLOTS as usize);
         let next_slot = ((superblock.generation + 1) % SUPERBLOCK_SLOTS) as usize;
         let successor = [front[next_slot], back[next_slot]];
+        // Seals are written near by, and often. One that has gone astray is no sign of another user.
+        let has_stray_seal =
+            self.front.iter().flatten().any(|it| Seal::decode(&superblock.identity, it).is_some());
         // Whatever wipes or takes over a drive starts at the front, and seldom reaches the back.
         let doubt = if front.iter().all(|place| *place == Place::Zeros) {
             Some("the front of the drive")
-        } else if front.iter().all(|place| matches!(place, Place::Zeros | Place::SomethingElse)) {
+        } else if front.iter().all(|place| matches!(place, Place::Zeros | Place::SomethingElse))
+            && !has_stray_seal
+        {
             return Err(self.newer_format.map_or(OpenError::Foreign, other_format));
         } else if successor.contains(&Place::Unreadable) && !successor.contains(&Place::Valid) {
             Some("a superblock that may be the newest")

@@ -114,7 +114,8 @@ fn erases(blocks: &[(u16, Block)]) -> bool {
         && blocks.iter().all(|(_, block)| block.content == Content::Absent)
 }
 
-/// Values leave some rows to heads, so that many values cannot stop a new group's writes.
+/// Values leave some rows to heads and to the drive itself. So they stop neither a new group's writes, nor the
+/// deletes that would free rows.
 pub fn metadata_free(state: &State) -> u64 {
     let limit = state.superblock.layout.max_metadata;
     (limit - (limit / 16).min(1024)).saturating_sub(state.index.metadata.count())
@@ -125,7 +126,8 @@ fn metadata_fits(state: &State, group: GroupId, change: &Change, head: Option<Ve
     if let Change::Metadata { name, value: Some(_) } = change
         && metadata.value(group, *name).is_none()
     {
-        return metadata_free(state) > 0;
+        return metadata_free(state) > 0
+            || (group == crate::OF_THE_DRIVE && metadata.count() < limit);
     }
     metadata.count() < limit
         || head.is_none_or(|head| head == Version::ZERO)

@@ -118,21 +118,21 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
         let actions = pick(&mut work.random, &[30, 200, 1000]);
         work.run(&mut rig, actions);
         rig.drive.set_faults(Faults::default());
-        // Once a store has written a trailer honestly, no loss can pass for a torn tail.
-        let has_trailer = work.random.random();
-        if has_trailer && rig.failure.is_none() {
+        // Once a store has written a seal honestly, no loss can pass for a torn tail.
+        let has_seal = work.random.random();
+        if has_seal && rig.failure.is_none() {
             rig.submit(Step::Starts(u64::MAX)).unwrap();
             rig.settle();
         }
         assert!(matches!(rig.failure, None | Some(Failure::LostNode { .. })), "{:?}", rig.failure);
-        let has_trailer = has_trailer && rig.failure.is_none();
+        let has_seal = has_seal && rig.failure.is_none();
         rig.power_cut();
         let counters = rig.drive.counters();
         tally.add("lost writes", counters.lost_writes);
         tally.add("misdirected writes", counters.misdirected_writes);
         tally.add("ignored barriers", counters.ignored_barriers);
         tally.add("rotted blocks", counters.rotted_blocks);
-        if reopen_after_lies(&mut rig, has_trailer, tally) {
+        if reopen_after_lies(&mut rig, has_seal, tally) {
             tally.hit("stores that answered");
             // What the lies left must stay as it was found, under new writes and a second cut.
             let left_by_lies = rig.drive.image().clone();
@@ -170,9 +170,9 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
 }
 
 /// False if the store says that it cannot be opened at all.
-fn reopen_after_lies(rig: &mut Rig, has_trailer: bool, tally: &mut Tally) -> bool {
+fn reopen_after_lies(rig: &mut Rig, has_seal: bool, tally: &mut Tally) -> bool {
     let outcome = match rig.open(false) {
-        Ok(()) if has_trailer => Ok("opened whole"),
+        Ok(()) if has_seal => Ok("opened whole"),
         Ok(()) => {
             rig.history.acknowledged = 0;
             Ok("opened, perhaps short")

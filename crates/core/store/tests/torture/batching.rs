@@ -1,4 +1,4 @@
-//! When the journal starts a batch, a barrier or a trailer. Getting these wrong costs commits time or
+//! When the journal starts a batch, a barrier or a seal. Getting these wrong costs commits time or
 //! the drive work, which no check of the store's contents can see.
 //!
 //! Invariant: a request completes, and time passes, only when the test says so.
@@ -147,7 +147,7 @@ fn a_checkpoint_shares_the_barrier_of_a_batch_that_is_landing() {
 }
 
 #[test]
-fn with_fua_a_lone_commit_is_two_writes_side_by_side_and_no_barrier() {
+fn with_fua_a_lone_commit_is_two_writes_side_by_side_and_a_seal_and_no_barrier() {
     let mut it = ByHand::with_fua();
     it.write(1);
     assert!(it.held.len() == 2 && it.held.iter().all(|it| has_fua(&it.operation)));
@@ -176,15 +176,17 @@ fn with_fua_a_checkpoint_waits_for_no_later_batch() {
 }
 
 #[test]
-fn a_checkpoint_does_the_work_of_a_trailer_only_for_what_it_covers() {
-    for later_writes in [0, 1] {
-        let mut it = ByHand::late_in_a_checkpoint();
-        (0..later_writes).for_each(|_| _ = it.write(1));
-        let before = it.journal_blocks();
-        it.finish_everything_within(200);
-        assert_eq!(it.rig.store().stats().checkpoints, 1);
-        assert_eq!(it.journal_blocks() - before, later_writes);
+fn a_seal_shares_the_next_batchs_barrier() {
+    let mut it = ByHand::new();
+    for _ in 0..2 {
+        it.write(8);
+        it.complete(|operation| !is_barrier(operation));
     }
+    it.complete(is_barrier);
+    assert_eq!(it.rig.store().stats().barriers, 1, "a barrier has missed the seal");
+    it.complete(|_| true);
+    it.rig.start_one();
+    assert_eq!((it.rig.history.unacknowledged(), it.rig.store().stats().barriers), (0, 3));
 }
 
 /// Other tests aim their power cuts by these reports.

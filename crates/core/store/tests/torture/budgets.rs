@@ -90,6 +90,7 @@ struct Aged {
 #[derive(Debug)]
 struct Cost {
     blocks: f64,
+    /// Without seals, which do not depend on where the data goes.
     requests: f64,
     moved: f64,
 }
@@ -153,7 +154,7 @@ impl Aged {
         };
         let cost = Cost {
             blocks: per_write(Stats::device_blocks),
-            requests: per_write(|stats| stats.write_requests),
+            requests: per_write(|stats| stats.write_requests - stats.seal_blocks),
             moved: per_write(|stats| stats.compaction_blocks),
         };
         println!("{cost:.2?}");
@@ -162,14 +163,14 @@ impl Aged {
 }
 
 #[test]
-fn a_lone_commit_is_two_writes_and_one_barrier() {
+fn a_lone_commit_is_three_writes_and_two_barriers() {
     let mut bare = Bare::new();
     bare.commit([(0, 0, 1)].into_iter());
     let before = bare.store.stats();
     bare.commit([(9, 7, 1)].into_iter());
     let spent = |count: fn(&Stats) -> u64| count(&bare.store.stats()) - count(&before);
-    assert_eq!(spent(Stats::device_blocks), 2);
-    assert_eq!((spent(|stats| stats.barriers), spent(|stats| stats.read_blocks)), (1, 0));
+    assert_eq!(spent(Stats::device_blocks), 3);
+    assert_eq!((spent(|stats| stats.barriers), spent(|stats| stats.read_blocks)), (2, 0));
 }
 
 #[test]
@@ -224,9 +225,7 @@ fn compaction_goes_on_in_a_tiny_drive_whose_checkpoints_are_always_late() {
         let bare = Bare::of(2048, latency);
         let mut aged = Aged { bare, random: Random::seed_from_u64(1), objects: 3 };
         aged.scatter(4096, 32);
-        for _ in 0..10 {
-            let cost = aged.cost_of(|aged| aged.scatter(1024, 32));
-            assert!(cost.moved >= 0.05, "{cost:?}");
-        }
+        let moved = [(); 10].map(|()| aged.cost_of(|aged| aged.scatter(1024, 32)).moved);
+        assert!(!moved.contains(&0.0) && moved.iter().sum::<f64>() >= 1.0, "{moved:?}");
     }
 }

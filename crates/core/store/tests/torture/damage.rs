@@ -67,11 +67,11 @@ fn used_store(seed: u64) -> (Rig, Image) {
                 break;
             }
         }
-        // Long enough for a trailer, and too short for a checkpoint to empty it.
+        // Too short a rest for a checkpoint to empty it.
         let checkpoints = rig.store().stats().checkpoints;
         (1..=4).for_each(|n| rig.commit(write(object(0), n, 2, 10_000 + u64::from(n))));
-        let after_trailer = rig.now + Duration::from_millis(50);
-        rest(&mut rig, after_trailer);
+        let soon = rig.now + Duration::from_millis(50);
+        rest(&mut rig, soon);
         while rig.start_one() || rig.complete_one() {}
         assert_eq!(rig.store().stats().checkpoints, checkpoints);
     }
@@ -246,21 +246,24 @@ fn all_space_comes_back_after_much_damage() {
 }
 
 #[test]
-fn a_spell_of_read_errors_takes_the_drive_offline_and_costs_nothing() {
+fn a_spell_of_read_errors_is_waited_out() {
     let mut rig = Rig::formatted(1, 4 * SMALL, Tuning::for_drive(4 * SMALL));
     (0..100).for_each(|n| rig.commit(write(object(n), 0, 1, 1 + u64::from(n))));
     rig.settle();
     rig.power_cut();
     rig.open(false).unwrap();
     rig.history.resume_from(&rig.history.current.clone(), rig.damage);
-    rig.damage = Damage::Possible;
     rig.drive.set_faults(Faults { read_error: 1.0, ..Faults::default() });
     (0..100).for_each(|n| rig.submit(write(object(n), 1, 1, 101 + u64::from(n))).unwrap());
-    rig.settle();
-    assert!(matches!(rig.failure, Some(Failure::Unreadable { .. })));
+    (0..100)
+        .for_each(|n| rig.read((GROUP, object(n)), holdfast_block::BlockSet::range(0..2), true));
+    let end = rig.now + std::time::Duration::from_secs(10);
+    rig.run_until(|rig| rig.now >= end);
+    assert!(rig.failure.is_none() && rig.store().erratic_since().is_some());
 
     rig.drive.set_faults(Faults::default());
-    rig.damage = Damage::None;
+    rig.settle();
+    assert!(rig.failure.is_none() && rig.store().erratic_since().is_none());
     rig.kill();
     rig.open(false).unwrap();
     rig.verify();

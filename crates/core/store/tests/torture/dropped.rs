@@ -1,8 +1,8 @@
-//! Recovery reports each change that it drops, unless that cannot have been durable.
+//! Without seals, recovery reports each change that it drops, unless that cannot have been durable.
 
 use holdfast_block::{BLOCK_BYTES, GroupId};
 use holdfast_drive::sim::UNREADABLE;
-use holdfast_store::Tuning;
+use holdfast_store::{SEAL_ADDRESSES, Tuning};
 
 use crate::model::Step;
 use crate::rig::{Rig, SMALL};
@@ -21,9 +21,11 @@ fn start_commit(rig: &mut Rig) -> [u64; 2] {
     addresses.try_into().unwrap()
 }
 
+/// The seals' places hold zeros, as release 2 leaves them.
 fn reopened(rig: &Rig, blocks: &[u64], contents: &[u8; BLOCK_BYTES]) -> Rig {
     let mut image = rig.drive.volatile().image_keeping(|_| true);
     blocks.iter().for_each(|&block| image.set_block(block, contents));
+    SEAL_ADDRESSES.iter().for_each(|&block| image.set_block(block, &ZEROS));
     let mut twin = rig.twin(image, 0);
     twin.open(false).unwrap();
     twin
@@ -89,7 +91,7 @@ fn the_filling_of_a_long_ring_can_be_cut_again_and_again() {
             )
         };
         let (unused, mut image) = (holding(&rig, filler), rig.drive.image().clone());
-        unused.iter().for_each(|&block| image.set_block(block, &ZEROS));
+        unused.iter().chain(&SEAL_ADDRESSES).for_each(|&block| image.set_block(block, &ZEROS));
         rig.drive.restore(image);
         let mut events = 1;
         while rig.open_within(false, events).map(Result::unwrap).is_none() {

@@ -51,12 +51,7 @@ fn a_lost_superblock_is_not_taken_for_a_torn_one() {
     rig.run_until(|rig| rig.history.unacknowledged() == 0);
     assert_eq!(rig.store().stats().journal_blocks, 0);
     lose_both_copies(&rig, |drive, block| drive.make_unreadable(block));
-    // Rot does look like a tear, until the idle store has written something after it.
-    while rig.store().stats().journal_blocks == 0 {
-        rig.now = rig.store().wake_at().expect("a trailer is due").max(rig.now);
-        rig.start_one();
-    }
-    while rig.start_one() || rig.complete_one() {}
+    // Rot would look like a tear, but the seal speaks of that superblock.
     assert_eq!(rig.store().stats().checkpoints, 1);
     lose_both_copies(&rig, |drive, block| drive.rot(block));
 }

@@ -10,7 +10,7 @@ use holdfast_block::{BLOCK_BYTES, BlockSet, ChecksumKey, Time, Version};
 use holdfast_drive::blocking::execute;
 use holdfast_drive::sim::{Image, SimDrive};
 use holdfast_drive::{Buffer, Completion};
-use holdfast_store::{Change, Entry, Event, Layout, List, Read, Store, Tuning};
+use holdfast_store::{Change, Entry, Event, Layout, List, Read, SEAL_ADDRESSES, Store, Tuning};
 use rand::{Rng, RngCore};
 
 use crate::campaign::{Tally, campaign};
@@ -61,7 +61,12 @@ fn the_store_believes_a_forgery() {
         let holds_note = |block: u64| {
             Some((block, image.block(block).array_windows().position(|at| at == b"genuine")?))
         };
-        let (block, at) = image.written().into_iter().find_map(holds_note).unwrap();
+        let (block, at) = image
+            .written()
+            .into_iter()
+            .filter(|it| !SEAL_ADDRESSES.contains(it))
+            .find_map(holds_note)
+            .unwrap();
         assert_eq!(plan.layout.journal.contains(&block), !is_checkpointed);
         let mut bytes = *image.block(block);
         bytes[at..][..7].copy_from_slice(b"forgery");

@@ -29,4 +29,5 @@ mod index;
 mod owners;
 mod pacing;
 mod power_cuts;
+mod seals;
 mod tails;

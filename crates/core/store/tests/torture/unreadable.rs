@@ -3,14 +3,12 @@
 //!
 //! Invariant: the first three tests ruin only blocks that no barrier had covered.
 
-use std::time::Duration;
-
 use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::sim::{Faults, Image, UNREADABLE};
 use holdfast_drive::{Buffer, Completion, Drive, DriveError, Operation, Request, blocking};
-use holdfast_store::{Failure, OpenError};
+use holdfast_store::{Failure, OpenError, PROBE_ADDRESSES};
 
-use crate::model::{Damage, Value, pattern};
+use crate::model::{Damage, Step, Value, pattern};
 use crate::rig::{Rig, SMALL};
 use crate::workload::{GROUP, object, write};
 
@@ -84,12 +82,10 @@ fn cut_after_cut_during_recoveries_may_ruin_all_that_is_unflushed() {
     cut_everywhere(after_the_worst_cut(&rig), 4);
 }
 
-/// A block that was written twice, with a trailer in the journal after that and no checkpoint.
-fn overwrite_with_trailer() -> Rig {
+/// A block that was written three times, with a seal after that and no checkpoint.
+fn overwrite_with_seal() -> Rig {
     let mut rig = Rig::small(1);
-    (1..=2).for_each(|stamp| rig.commit(write(object(0), 0, 1, stamp)));
-    let after_trailer = rig.now + Duration::from_millis(200);
-    rig.run_until(|rig| rig.store().stats().journal_blocks == 3 || rig.now > after_trailer);
+    (1..=3).for_each(|stamp| rig.commit(write(object(0), 0, 1, stamp)));
     while rig.start_one() || rig.complete_one() {}
     assert_eq!((rig.store().stats().journal_blocks, rig.store().stats().checkpoints), (3, 0));
     rig
@@ -97,7 +93,7 @@ fn overwrite_with_trailer() -> Rig {
 
 #[test]
 fn unreadable_data_that_is_vouched_for_is_lost_and_uncovers_nothing() {
-    let rig = overwrite_with_trailer();
+    let rig = overwrite_with_seal();
     let image = rig.drive.image().clone();
     let Value::Data { stamp } = rig.history.current.cell((GROUP, object(0)), 0).value else {
         panic!("the block was written")
@@ -111,7 +107,7 @@ fn unreadable_data_that_is_vouched_for_is_lost_and_uncovers_nothing() {
 
 #[test]
 fn unreadable_journal_blocks_that_are_vouched_for_are_rebuilt_or_reported() {
-    let mut rig = overwrite_with_trailer();
+    let mut rig = overwrite_with_seal();
     let first = rig.store().layout().journal.start;
     let mut twin = rig.twin(ruin(rig.drive.image().clone(), [first + 1]), 0);
     twin.open(false).unwrap();
@@ -125,7 +121,7 @@ fn unreadable_journal_blocks_that_are_vouched_for_are_rebuilt_or_reported() {
 
 #[test]
 fn a_drive_that_fails_every_read_for_a_while_loses_nothing() {
-    let mut rig = overwrite_with_trailer();
+    let mut rig = overwrite_with_seal();
     rig.power_cut();
     let mut recovery = rig.recovery(true);
     let outcome = loop {
@@ -147,21 +143,57 @@ fn a_drive_that_fails_every_read_for_a_while_loses_nothing() {
 }
 
 #[test]
+fn a_recovery_amid_read_errors_salvages_nothing() {
+    let mut original = overwrite_with_seal();
+    original.commit(Step::Starts(7));
+    original.settle();
+    for seed in 0..300 {
+        let mut rig = original.twin(original.drive.image().clone(), seed);
+        let mut recovery = rig.recovery(true);
+        rig.drive.set_faults(Faults { read_error: 0.85, ..Faults::default() });
+        let outcome = loop {
+            while let Some(request) = recovery.poll_io() {
+                if (PROBE_ADDRESSES.end..rig.drive.blocks() - 2)
+                    .contains(&request.operation.range().start)
+                {
+                    rig.drive.set_faults(Faults::default());
+                }
+                rig.drive.submit(rig.now, request);
+            }
+            match blocking::wait(&mut rig.drive, &mut rig.now) {
+                Some(completion) => recovery.handle_completion(completion),
+                None => break recovery.poll_done().unwrap(),
+            }
+        };
+        let starts = outcome.map(|store| store.starts());
+        assert!([Ok(7), Err(Failure::ErraticReads.into())].contains(&starts), "{starts:?}");
+    }
+}
+
+#[test]
 fn a_read_error_is_not_believed_until_its_control_has_returned() {
-    let mut rig = overwrite_with_trailer();
+    let mut rig = overwrite_with_seal();
     let (mut recovery, mut controls) = (rig.recovery(true), Vec::new());
     let failed = |tag| Completion { tag, buffer: Buffer::default(), result: Err(DriveError::IO) };
-    while let Some(Request { tag, operation }) = recovery.poll_io() {
-        if !recovery.is_replaying() {
-            rig.drive.submit(rig.now, Request { tag, operation });
-            recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
-        } else if let Operation::Read { block: 0 | 1, .. } = operation {
-            controls.push(tag);
-        } else {
+    let mut has_failed = false;
+    loop {
+        while let Some(Request { tag, operation }) = recovery.poll_io() {
+            if !recovery.is_replaying() && !has_failed {
+                rig.drive.submit(rig.now, Request { tag, operation });
+                recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
+                continue;
+            }
             assert!(matches!(operation, Operation::Read { .. }), "it has given the journal up");
-            recovery.handle_completion(failed(tag));
+            match (PROBE_ADDRESSES.end..rig.drive.blocks() - 2).contains(&operation.range().start) {
+                true => recovery.handle_completion(failed(tag)),
+                false => controls.push(tag),
+            }
         }
+        if controls.is_empty() {
+            break;
+        }
+        has_failed = true;
+        controls.drain(..).for_each(|tag| recovery.handle_completion(failed(tag)));
     }
-    controls.into_iter().for_each(|tag| recovery.handle_completion(failed(tag)));
     assert_eq!(recovery.poll_done().unwrap().err(), Some(Failure::ErraticReads.into()));
 }

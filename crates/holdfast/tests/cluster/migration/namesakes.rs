@@ -47,13 +47,33 @@ fn a_guest_is_restored_only_with_settings_that_have_its_volumes_id() -> Result<(
     cluster.run("volume create disk --size 4M")?;
     for frontend in FRONTENDS {
         let disk = arguments(&cluster, 1, frontend)?;
-        let id = &disk[disk.find('~').expect("it has an id")..];
-        let bare = match id.split_once(".vblk") {
-            Some((stem, _)) => disk.replace(stem, "disk"),
-            None => disk.replace(id.split(',').next().expect("it has a beginning"), ""),
-        };
+        let bare = without_id(&disk);
         expect_refusal(&cluster, 1, || Qemu::with(&bare, INCOMING), "only by a name")?;
         Qemu::with(&disk, INCOMING)?.quit()?;
     }
     cluster.finish()
+}
+
+/// Live migration with release 2's settings looks just the same.
+#[test]
+#[should_panic = "it was admitted by a name"]
+fn known_bug_old_settings_are_restored_onto_an_offer() {
+    let story = || {
+        let cluster = Cluster::up(crate::support::spec_with("--gateways 2"))?;
+        cluster.volume("disk", "--size 4M")?;
+        let owner = Qemu::with(&arguments(&cluster, 1, FRONTENDS[0])?, "")?;
+        let disk = arguments(&cluster, 2, FRONTENDS[0])?;
+        let is_admitted = Qemu::with(&without_id(&disk), INCOMING).and_then(Qemu::quit).is_ok();
+        owner.quit()?;
+        cluster.finish().map(|()| is_admitted)
+    };
+    assert!(!story().unwrap(), "it was admitted by a name");
+}
+
+fn without_id(disk: &str) -> String {
+    let id = &disk[disk.find('~').expect("it has an id")..];
+    match id.split_once(".vblk") {
+        Some((stem, _)) => disk.replace(stem, "disk"),
+        None => disk.replace(id.split(',').next().expect("it has a beginning"), ""),
+    }
 }

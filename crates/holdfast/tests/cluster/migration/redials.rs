@@ -181,3 +181,52 @@ fn the_guests_shell_runs_a_whole_command_though_a_job_ends_as_it_arrives() -> Re
     assert_eq!(guest.run("echo second")?, "first\nsecond");
     cluster.finish()
 }
+
+#[test]
+#[should_panic = "it runs on"]
+fn known_bug_a_guest_without_its_last_pages_runs_on() {
+    let story = || {
+        let mut pair = Pair::new()?;
+        pair.begin()?;
+        pair.source.run("dd if=/dev/vda of=/dev/null bs=1M count=1 iflag=direct")?;
+        pair.cluster.kill(&["gateway1"])?;
+        await_link(&mut pair.source, false)?;
+        pair.finish()?;
+        pair.destination.monitor().call("cont", json!({}))?;
+        let runs = pair.destination.run("true").is_ok();
+        pair.cluster.start(&["gateway1"])?;
+        pair.cluster.finish().map(|()| runs)
+    };
+    assert!(!story().unwrap(), "it runs on");
+}
+
+#[test]
+#[should_panic = "it was not loaded"]
+fn known_bug_a_paused_guest_is_answered_as_it_is_saved() {
+    let story = || {
+        let mut pair = Pair::new()?;
+        pair.write_without_a_gateway("older")?;
+        pair.source.monitor().call("stop", json!({}))?;
+        pair.begin()?;
+        pair.cluster.start(&["gateway1"])?;
+        await_link(&mut pair.source, true)?;
+        let mut number = 0;
+        eventually("the write", || {
+            number += 1;
+            pair.cluster.run(&format!("snapshot create disk@s{number}"))?;
+            let uri = pair.cluster.run(&format!("volume uri disk@s{number}"))?;
+            Ok((connect(&uri.trim().parse()?)?.read(0, 512)?[..5] == *b"older").then_some(()))
+        })?;
+        let fastest = json!({"max-bandwidth": 1_u64 << 40});
+        pair.source.monitor().call("migrate-set-parameters", fastest)?;
+        // A QEMU that cannot load a guest ends.
+        let is_loaded = eventually("the load", || {
+            Ok(match pair.destination.monitor().call("query-status", json!({})) {
+                Ok(now) => (now["status"] != "inmigrate").then_some(true),
+                Err(_) => Some(false),
+            })
+        })?;
+        pair.cluster.finish().map(|()| is_loaded)
+    };
+    assert!(story().unwrap(), "it was not loaded");
+}

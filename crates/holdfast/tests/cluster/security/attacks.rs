@@ -62,7 +62,7 @@ impl Key {
 
     fn message(&self, stream: StreamId, request: Request) -> Message {
         let (drive, permit) = (self.route.record.primary, Some(Box::new(self.signed.clone())));
-        Message::ToPrimary(ToPrimary { drive, stream, request, permit })
+        Message::ToPrimary(ToPrimary { drive, start: Default::default(), stream, request, permit })
     }
 
     fn read(&self, layer: LayerId, below: Layers, count: u16) -> Read {

@@ -22,6 +22,45 @@ fn curl(link: &str, method: &str) -> Result<String> {
 }
 
 #[test]
+fn a_revocation_names_its_credential_and_fails_on_a_mistyped_serial() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("credential issue admin leaver")?;
+    let list = cluster.run("credential list")?;
+    let serial = list.split_whitespace().skip_while(|&it| it != "admin-leaver").nth(1).unwrap();
+    let (start, last) = serial.split_at(serial.len() - 1);
+    let mistyped = format!("{start}{}", u8::from(last == "0"));
+    refused(&mut cluster.command(&format!("credential revoke {mistyped}")), "mistyped")?;
+    let done = shell::attempt(&mut cluster.command(&format!("credential revoke {serial}")))?;
+    assert!(done.code == Some(0) && done.stderr.contains(&format!("{serial} of admin-leaver")));
+    cluster.finish()
+}
+
+#[test]
+fn the_audit_log_has_a_projects_padded_changes_and_refused_reads() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("project create acme")?;
+    cluster.run("volume create books --size 1M --project acme")?;
+    cluster.run("volume create private --size 1M")?;
+    let pem = cluster.run("credential issue project acme")?;
+    let link = cluster.run("dashboard")?;
+    let address = link.split_once('#').unwrap().0.replace("http:", "https:");
+    let ask = |method: &str, path: &str, body: &str| {
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--noproxy", "*", "--insecure", "--cert", pem.trim()]);
+        shell::run(curl.args(["--request", method, "--json", body, &format!("{address}v1/{path}")]))
+    };
+    let [spaces, ands] = [" ", "&"].map(|it| it.repeat(5000));
+    ask("POST", "volumes/books/settings", &format!(r#"{spaces}{{"protected": false}}"#))?;
+    ask("DELETE", &format!("volumes/%62ooks?{ands}purge=true"), "")?;
+    ask("GET", "volumes/private", "")?;
+    for words in [r#"{"protected":false}"#, "/books?purge=true from"] {
+        assert_eq!(await_audit(&cluster, "project-acme", words)?.outcome, "done");
+    }
+    await_audit(&cluster, "project-acme", "GET /v1/volumes/private")?;
+    cluster.finish()
+}
+
+#[test]
 fn the_api_refuses_and_logs_strangers_wrong_roles_and_dead_credentials() -> Result<()> {
     let cluster = Cluster::up(spec())?;
     cluster.volume("granted", "--size 1M")?;

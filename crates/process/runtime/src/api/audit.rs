@@ -23,6 +23,8 @@ const FILE_BYTES: u64 = 16 << 20;
 const FILES: usize = 16;
 const MOST_WAITING: usize = 4096;
 const LONGEST_TEXT: usize = 400;
+/// More than any request that can succeed.
+const LONGEST_CHANGE: usize = 20 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 pub struct AuditEntry {
@@ -52,8 +54,10 @@ impl AuditEntry {
     /// Others choose these texts, so they are cut short and kept from steering a terminal.
     pub(crate) fn now(kind: AuditKind, [who, what, outcome, by]: [&str; 4]) -> Self {
         let tame = |letter: char| if letter.is_control() { ' ' } else { letter };
-        let [who, what, outcome, by] =
-            [who, what, outcome, by].map(|it| it.chars().take(LONGEST_TEXT).map(tame).collect());
+        let cut = |text: &str, most| text.chars().take(most).map(tame).collect::<String>();
+        let what =
+            cut(what, if kind == AuditKind::Refusal { LONGEST_TEXT } else { LONGEST_CHANGE });
+        let [who, outcome, by] = [who, outcome, by].map(|it| cut(it, LONGEST_TEXT));
         let unix_millis = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         Self { unix_millis, kind, who, what, outcome, by, report: None }
     }

@@ -288,7 +288,7 @@ impl Client {
             )));
         }
         if holds && force {
-            self.await_fences(|| Ok(self.show(volume)?.fencing));
+            self.await_fences(|| Ok(self.show(volume)?.fencing))?;
         }
         if let Some(held) = held {
             let now = self.about(&held).show(volume).map_err(|why| {
@@ -317,7 +317,7 @@ impl Client {
         let after = once_silent(|| looking.change(&call))?;
         self.await_fences(|| {
             Ok(self.list_gateways()?.iter().any(|it| it.name == name && it.fencing > 0))
-        });
+        })?;
         Ok(before.unwrap_or(after))
     }
 

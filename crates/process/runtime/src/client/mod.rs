@@ -147,7 +147,7 @@ impl Client {
         Self { subject: Some((volume.name.clone(), volume.id)), ..self.clone() }
     }
 
-    fn is_hypervisor(&self) -> bool {
+    pub fn is_hypervisor(&self) -> bool {
         self.keyring.as_ref().is_ok_and(|it| it.certificate().identity.role == Role::Hypervisor)
     }
 
@@ -295,7 +295,7 @@ impl Client {
         if self.seen.is_some() { self.change(&call) } else { self.add(&call) }
     }
 
-    fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
+    pub fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
         self.change(&Call::post(volume_path(name, "/detach"), &Detach { force }))
     }
 

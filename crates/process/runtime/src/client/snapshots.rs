@@ -179,6 +179,12 @@ impl Client {
         asked.exports.into_iter().find(is_wanted).ok_or_else(|| export_has_ended(snapshot))
     }
 
+    /// Tries once to keep a copy that made the export from ending it. A guest can start without that.
+    pub fn share_export(&self, snapshot: &SnapshotName) {
+        let export = Export { gateway: self.gateway.clone() };
+        drop(self.change_once::<SnapshotInfo>(&Call::post(path(snapshot, "/export"), &export)));
+    }
+
     /// Gives its URI.
     pub fn await_export(
         &self,

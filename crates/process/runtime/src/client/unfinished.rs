@@ -1,18 +1,20 @@
 //! The last step of an import. Invariant: the managers judge whether its writes were saved.
 
-use holdfast_manager::api::{Error, ErrorKind, Finish, VolumeInfo, VolumeSettings};
+use holdfast_manager::api::{Error, ErrorKind, Finish, Unfinished, VolumeInfo, VolumeSettings};
 use holdfast_trust::Role;
 
 use super::{Call, Client, volume_path};
 
 impl Client {
     pub fn finish(&self, name: &str, how: &Finish) -> Result<VolumeInfo, Error> {
-        match self.add(&Call::post(volume_path(name, "/finish"), how)) {
-            Err(why) if why.message.starts_with("there is no POST") => {
-                self.finish_at_release_2(name, how)
-            }
-            outcome => outcome,
-        }
+        let at_once = || match self.add(&Call::post(volume_path(name, "/finish"), how)) {
+            Err(why) if why.message.starts_with("there is no POST") => None,
+            outcome => Some(outcome),
+        };
+        // A newer manager may have taken over meanwhile, and refuses the steps.
+        at_once().unwrap_or_else(|| {
+            self.finish_at_release_2(name, how).or_else(|why| at_once().unwrap_or(Err(why)))
+        })
     }
 
     /// Its managers lack that request, and run beside this program during an upgrade.
@@ -22,6 +24,12 @@ impl Client {
             || (volume.released != how.generation && !how.accept_partial)
         {
             return Err(ErrorKind::Conflict.because(format!("{name} was taken from this import")));
+        }
+        if volume.labels.contains_key(Unfinished::LABEL)
+            || volume.unfinished == Some(Unfinished::Mixed)
+        {
+            let labels = [(Unfinished::LABEL.to_owned(), None)].into();
+            volume = looking.set(name, &VolumeSettings { labels, ..VolumeSettings::default() })?;
         }
         if let Some(to) = &how.name {
             volume = looking.rename(&volume, to)?;

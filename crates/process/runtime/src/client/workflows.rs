@@ -15,6 +15,8 @@ use holdfast_map::Refusal;
 use super::attachments::{SETTLE, holder_is_silent, is_migrating};
 use super::{Call, Client};
 
+/// It outlasts a failover, and an election in etcd.
+const FENCE_PATIENCE: Duration = Duration::from_secs(15);
 const FIRST_POLL: Duration = Duration::from_millis(5);
 const SLOWEST_POLL: Duration = Duration::from_millis(200);
 
@@ -84,7 +86,7 @@ impl Client {
             asked => asked?,
         };
         if force {
-            self.await_fences(|| Ok(self.about(&asked).show(name)?.fencing));
+            self.await_fences(|| Ok(self.about(&asked).show(name)?.fencing))?;
         }
         let holder = asked.gateway.clone().or(holder).filter(|_| !force);
         let (generation, same) = (asked.generation, self.about(&asked));
@@ -103,15 +105,19 @@ impl Client {
         Err(not_let_go_yet(&volume))
     }
 
-    /// Waits until the groups have shut a deposed guest out. Force must work while none serves, so this only warns.
-    pub(super) fn await_fences(&self, is_fencing: impl Fn() -> Result<bool, Error>) {
-        if is_fencing().and_then(|it| self.poll(it, SETTLE, |_| is_fencing(), |it| !it))
-            != Ok(false)
-        {
-            tracing::warn!(
-                "Not every group is known to have shut the old host out yet. If its guest still runs, its \
-                 writes may reach the disk until they have, or until another host has the volume open."
-            );
+    /// Force takes effect in the map while no group serves, but has not succeeded until the old host is shut out.
+    pub(super) fn await_fences(
+        &self,
+        is_fencing: impl Fn() -> Result<bool, Error>,
+    ) -> Result<(), Error> {
+        match is_fencing().and_then(|it| self.poll(it, FENCE_PATIENCE, |_| is_fencing(), |it| !it)) {
+            Ok(false) => Ok(()),
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+            _ => Err(ErrorKind::Unavailable.because(
+                "the managers have ended the attachment, but neither its gateway nor all its groups have confirmed \
+                 that. If its guest still runs, it can write until they have, or until another host has the volume \
+                 open. An attach or a delete can go ahead now; see `holdfast status`",
+            )),
         }
     }
 

@@ -12,6 +12,7 @@ mod ledger;
 mod mapped_region;
 mod migrations;
 mod notes;
+mod receipts;
 mod remote;
 mod shared_host;
 mod succession;
@@ -109,6 +110,7 @@ struct Shared {
     doors: Vec<Door>,
     stopping: AtomicBool,
     migrations: migrations::Migrations,
+    receipts: receipts::Bequest,
 }
 
 impl Shared {
@@ -166,6 +168,7 @@ impl Gateway {
             doors,
             stopping: AtomicBool::new(false),
             migrations: migrations::Migrations::default(),
+            receipts: receipts::Bequest::default(),
         });
         let _remote =
             tcp.map(|tcp| remote::offer(tcp, config.nbd_access, shared.clone())).transpose()?;
@@ -173,6 +176,9 @@ impl Gateway {
         let (metrics, boards) = metrics::serve(config.metrics_listen, &keyring, lanes.len())
             .map_err(GatewayError::Metrics)?;
         let (mut loops, (running, stopped)) = (Vec::new(), mpsc::channel());
+        let inherited = receipts::inherit(&host.receipts_path())
+            .inspect_err(|error| tracing::error!("the reload has lost the receipts: {error}"))
+            .unwrap_or_default();
         let meetings = holdfast_gateway::Meetings::default();
         for ((id, reactor, door), board) in lanes.into_iter().zip(boards) {
             let config = holdfast_gateway::Config {
@@ -186,7 +192,8 @@ impl Gateway {
                 entropy: entropy(),
                 build: crate::own_build(),
             };
-            let lane = Lane::new(now(), config, Box::new(host.clone()));
+            let mut lane = Lane::new(now(), config, Box::new(host.clone()));
+            lane.inherit_receipts(inherited.clone());
             loops.push(LaneLoop::new(
                 id.index.into(),
                 lane,
@@ -229,6 +236,9 @@ impl Gateway {
     /// Stops likewise, and becomes `program`, with the same arguments.
     pub fn replace_with(self, program: &Path) -> io::Result<Infallible> {
         self.stop_lanes()?;
+        if let Err(error) = self.shared.receipts.leave_at(&self.host.receipts_path()) {
+            tracing::error!("the reload will lose the receipts: {error}");
+        }
         let sockets = self.shared.directory.take_nbd_sockets();
         Err(succession::exec(program, &sockets))
     }

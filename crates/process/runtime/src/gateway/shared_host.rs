@@ -135,6 +135,10 @@ impl SharedHost {
         self.forget_dead_guests();
     }
 
+    pub fn receipts_path(&self) -> PathBuf {
+        self.dir.join("receipts")
+    }
+
     fn region_path(&self, volume: VolumeId) -> PathBuf {
         self.dir.join(format!("{}.retained", volume.0))
     }

@@ -5,6 +5,8 @@
 //! that is let through gets an entry in the audit log, even if its caller hangs up. A manager that
 //! starts lets nobody in until it has tried to learn what was revoked while it was down.
 
+mod transcript;
+
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -129,7 +131,12 @@ impl Access {
 
     fn admit(&self, request: &Request) -> Result<(Caller, String), api::Error> {
         let peer: &Peer = request.extensions().get().expect("the server adds it");
-        let what = format!("{} {} from {}", request.method(), request.uri(), peer.address.ip());
+        let what = format!(
+            "{} {} from {}",
+            request.method(),
+            transcript::of_target(request.uri()),
+            peer.address.ip()
+        );
         let refuse = |kind: ErrorKind, who, why: &str, advice: &str| {
             self.note_refusal(who, &what, why);
             kind.because(format!("the request is refused, because {why}; {advice}"))
@@ -188,11 +195,22 @@ pub(super) async fn guard(
     request.extensions_mut().insert(caller.certificate.clone());
     request.extensions_mut().insert(caller);
     if request.method() == Method::GET || !may_change {
-        return next.run(request).await;
+        let response = next.run(request).await;
+        // What lies outside a project is refused as if it did not exist.
+        let is_refusal =
+            |it: &&api::Error| matches!(it.kind, ErrorKind::Forbidden | ErrorKind::NotFound);
+        if let Some(error) = response.extensions().get().filter(is_refusal)
+            && kind == AuditKind::ProjectChange
+        {
+            access.note_refusal(Culprit::Named(who), &what, &error.message);
+        }
+        return response;
     }
     let (head, body) = request.into_parts();
     let Ok(body) = to_bytes(body, LARGEST_BYTES).await else {
-        return failure(ErrorKind::Invalid.because("the request's body is too long, or cut short"));
+        let why = "the request's body is too long, or cut short";
+        access.note_refusal(Culprit::Named(who), &what, why);
+        return failure(ErrorKind::Invalid.because(why));
     };
     // A thief can hold back the body's last byte until his credential has ended.
     let request = Request::from_parts(head, body.clone().into());
@@ -202,7 +220,7 @@ pub(super) async fn guard(
     let seen =
         request.headers().get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
     let seen = seen.map(|revision| format!(" as of revision {revision}")).unwrap_or_default();
-    let what = format!("{what}{seen} {}", String::from_utf8_lossy(&body));
+    let what = format!("{what}{seen} {}", transcript::of_body(&body));
     let outcome = "no answer was given, so it may or may not have taken effect".to_owned();
     let mut change = Change { access, kind, who, what, outcome };
     let response = next.run(request).await;

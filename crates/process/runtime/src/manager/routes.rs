@@ -97,8 +97,8 @@ fn cluster(api: &mut Routes) {
     api.add("GET /v1/ready", "ready", "Succeeds if this manager can change the map", ready)
         .for_projects().gives::<Done>();
     let revocations = async |Extension(access): Gate| Json(access.keyring.trust().revoked.clone());
-    api.add("GET /v1/revocations", "revocations", "The serials that this manager refuses, for the others", revocations)
-        .gives::<Vec<Serial>>();
+    api.add("GET /v1/revocations", "revocations", "The serials that this manager refuses", revocations)
+        .for_projects().gives::<Vec<Serial>>();
     api.add("GET /v1/openapi.json", "openapi", "This document", async || Json(openapi_document()))
         .for_projects().gives::<Value>();
     let status = |core, Query(StatusQuery { fresh })| call(core, Call::Status { fresh });

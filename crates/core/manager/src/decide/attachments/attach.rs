@@ -7,18 +7,19 @@ use holdfast_map::{Attachment, AttachmentId, Leaving, Phase, Refusal, Role};
 use super::{Outcome, change, parse_id, with};
 use crate::api::{Attach, Error, ErrorKind};
 use crate::decide::{Step, checks, layers, lookup, unfinished};
-use crate::mirror::{Mirror, VolumeRecord, Work};
+use crate::etcd::Revision;
+use crate::mirror::{Aspect, Mirror, Topic, VolumeRecord, Work};
 
 /// As for a host's name, which is what some platforms give.
 const LONGEST_HOLDER: usize = 253;
 
-/// `entropy` is fresh for each call. `serial` remembers what the call found on its first look.
+/// `entropy` is fresh for each call. `first` remembers what the call found on its first look.
 pub fn attach<'a>(
     map: &'a Mirror,
     name: &str,
     how: &Attach,
-    entropy: u64,
-    serial: &mut Option<u64>,
+    (seen, entropy): (Option<Revision>, u64),
+    first: &mut Option<u64>,
 ) -> Outcome<'a> {
     let volume = lookup::volume(map, name)?;
     let mut new = asked_for(map, volume, how, entropy)?;
@@ -29,11 +30,13 @@ pub fn attach<'a>(
     }
     let cache = how.cache.unwrap_or(volume.spec.cache);
     let held = attachments.holder.as_ref();
-    // Force may have promoted a named successor, whose guest must not then be deposed by a repeat.
-    let was_promoted = |it: &Attachment| it.since > 0 && !attachments.is_handed_over;
-    if let Some(held) = held.filter(|it| how.force && it.gateway == new.gateway && was_promoted(it))
-    {
-        new.name = new.name.or(held.name.clone());
+    if how.force {
+        // This very call, or an earlier try of it, may have promoted a named successor.
+        let given_at = seen.unwrap_or(*first.get_or_insert(map.revision));
+        let is_new = map.last_change(&Topic::Volume(volume.spec.id, Aspect::Attachment)) > given_at;
+        let was_promoted = |it: &&Attachment| it.since > 0 && !attachments.is_handed_over;
+        let own = held.filter(was_promoted).filter(|it| is_new && it.gateway == new.gateway);
+        new.name = new.name.or_else(|| own?.name.clone());
     }
     let is_same = |it: &Attachment| (it.gateway, &it.name) == (new.gateway, &new.name);
     let is_held = held.is_some_and(is_same) && attachments.leaving.is_none();
@@ -47,12 +50,12 @@ pub fn attach<'a>(
         if let Some(alone) = attachments.dismissing().filter(|_| how.force) {
             return Ok(change(map, volume, Some(alone)));
         }
-        return offer(map, volume, new, serial);
+        return offer(map, volume, new, first);
     }
     if held.is_some() && !how.force {
         return Err(taken(map, volume));
     }
-    checks::check_room_at(map, new.gateway)?;
+    checks::check_room_to_attach(map, volume, new.gateway)?;
     let attached =
         attachments.attaching(new.clone()).or_else(|| attachments.attaching_by_force(new));
     let mut attached = with(volume, attached.expect("force always succeeds"));
@@ -155,10 +158,12 @@ fn offer<'a>(
         Some((Role::Holder, _)) => return Err(taken(map, volume)),
         Some((Role::Successor(_), _)) => return Err(refusal(volume, Refusal::MigrationIsOpen)),
         Some((Role::Offer, _)) => {}
-        None => checks::check_room_at(map, new.gateway)?,
+        None => checks::check_room_to_attach(map, volume, new.gateway)?,
     }
     if new.name.is_some() && settled.is_none() {
-        map.attachments_of(volume).may_open(&new, true).map_err(|why| refusal(volume, why))?;
+        map.attachments_within_project(volume)
+            .may_open(&new, true)
+            .map_err(|why| refusal(volume, why))?;
     }
     Ok(change(map, volume, now.offering(new)))
 }

@@ -2,11 +2,11 @@
 //!
 //! Invariant: a report counts only if it is about this attachment, and not an earlier one of its gateway.
 
-use holdfast_map::{Attachment, AttachmentId, Deposed, Phase, Role};
+use holdfast_map::{Attachment, AttachmentId, Deposed, GatewayId, Phase, Role};
 
 use crate::api::{AttachmentInfo, AttachmentState, Error, ErrorKind, Use, VisitorInfo};
 use crate::fleet::View;
-use crate::mirror::VolumeRecord;
+use crate::mirror::{Aspect, Topic, VolumeRecord};
 
 /// The holder comes first.
 pub fn live(view: View, volume: &VolumeRecord) -> Vec<AttachmentInfo> {
@@ -16,6 +16,15 @@ pub fn live(view: View, volume: &VolumeRecord) -> Vec<AttachmentInfo> {
 /// Those of earlier volumes of this name are included.
 pub fn deposed(view: View, name: &str) -> Vec<AttachmentInfo> {
     view.map.deposed_of(name).filter_map(|it| describe_deposed(view, name, it)).collect()
+}
+
+/// Whether a guest that was deposed at this gateway may still write, since neither it nor every group has heard.
+pub fn is_fencing(view: View, volume: &VolumeRecord, gateway: GatewayId) -> bool {
+    let id = volume.spec.id;
+    let ended_by = view.map.last_change(&Topic::Volume(id, Aspect::OtherEnded));
+    let heard =
+        view.map.gateways.get(&gateway).map(|it| view.fleet.grants_known_to(it.lane_of(id)));
+    volume.history.sealing.is_some() && heard < Some(ended_by)
 }
 
 pub fn show(view: View, id: AttachmentId) -> Result<AttachmentInfo, Error> {

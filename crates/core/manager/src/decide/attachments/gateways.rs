@@ -35,7 +35,7 @@ fn describe(view: View, record: &GatewayRecord) -> GatewayInfo {
     let (gateway, name, up) = (record.id(), record.info.name.clone(), is_up(view, record));
     let deposed = view.map.deposed_at(gateway).count();
     let taken = view.map.deposed_at(gateway).filter_map(|(_, id)| view.map.volumes.get(&id.volume));
-    let fencing = taken.filter(|it| it.history.sealing.is_some()).count();
+    let fencing = taken.filter(|it| super::is_fencing(view, it, gateway)).count();
     let mut info = GatewayInfo { name, up, volumes: 0, incoming: 0, exports: 0, deposed, fencing };
     for (id, volume) in view.map.served_at(gateway) {
         *match volume.holding_gateway() {

@@ -14,11 +14,13 @@ use holdfast_map::{AttachmentId, Attachments, GatewayId, LaneId, Move};
 use holdfast_wire::catalog::Subject;
 
 pub use self::attach::{attach, invite};
-pub use self::describe::{deposed, live, show, visitors};
+pub use self::describe::{deposed, is_fencing, live, show, visitors};
 pub use self::end::{detach, detached, dismiss, release};
 use super::{Step, layers};
 use crate::api::{Error, ErrorKind};
-use crate::mirror::{Edit, GatewayRecord, Key, Mirror, Orphans, Record, Saving, VolumeRecord};
+use crate::mirror::{
+    Edit, GatewayRecord, Key, Mirror, Orphans, Record, Saving, VolumeRecord, Work,
+};
 
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
 
@@ -63,7 +65,13 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     }
     let mut after = with(volume, before.after(lane.gateway, serial, step)?);
     if matches!(step, Move::Yield | Move::Abandon) && before.leaving.is_some() {
+        if super::unfinished::is_finished_by_a_release(map, volume) {
+            after.mark_mixed(false);
+        }
         map.note_saved(&mut after, volume.generation);
+    }
+    if let Move::Admit { .. } = step {
+        return note_client(map, after, lane.gateway);
     }
     let edit = layers::save(map, after);
     if step != Move::RemoteClient(false) {
@@ -72,6 +80,17 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     // A later process may have let the client in again, relying on the record. So this must not wait in an
     // intent, and land after that one's start.
     Some(at_once(map, id, edit)?.and(map.guard(Key::Gateway(lane.gateway)).saved(Saving::Never)))
+}
+
+/// `volume` has the client's ticket. A job that would destroy it was begun by someone who had not seen that.
+fn note_client(map: &Mirror, mut volume: VolumeRecord, by: GatewayId) -> Option<Edit> {
+    if let Some(Work::Delete { .. } | Work::Rollback { .. }) = map.errand_of(&volume) {
+        let kept = volume.attachments.after(by, volume.attachments.serial, Move::Keep);
+        (volume.attachments, volume.errand) = (kept.unwrap_or(volume.attachments), None);
+        return Some(layers::save(map, volume));
+    }
+    // No request from before a rebuild of the map is heeded after it, so the drives need not have this.
+    at_once(map, volume.spec.id, layers::save(map, volume))
 }
 
 /// Goes with a gateway's first start after release 1, and lists those of its guests that the record does not
@@ -84,7 +103,7 @@ pub fn depose_old_guests(map: &Mirror, gateway: GatewayId, guests: &Orphans) -> 
     };
     let deposed = Orphans::from_iter(guests.iter().filter(|it| !is_held(it.1.id)).cloned());
     match is_upgrade && !deposed.is_empty() {
-        true => map.put(Record::Orphans(&map.orphans | &deposed)),
+        true => map.put(Record::Orphans(&map.orphans.shared() | &deposed)),
         false => Edit::default(),
     }
 }
@@ -102,15 +121,13 @@ pub fn forget(map: &Mirror, by: GatewayId, id: AttachmentId) -> Option<Edit> {
     at_once(map, id.volume, layers::save(map, after))
 }
 
-/// For a change whose loss would only refuse more. `None` while it would cancel another.
+/// For a change that a rebuilt map can do without. `None` while it would cancel another.
 fn at_once(map: &Mirror, id: VolumeId, edit: Edit) -> Option<Edit> {
     map.lock_on(Subject::Volume(id)).is_none().then(|| edit.saved(Saving::Never))
 }
 
 fn without_orphans(map: &Mirror, goes: impl Fn(&holdfast_map::Deposed) -> bool) -> Option<Edit> {
-    map.orphans.iter().any(|(_, it)| goes(it)).then(|| {
-        map.put(Record::Orphans(map.orphans.iter().filter(|(_, it)| !goes(it)).cloned().collect()))
-    })
+    Some(map.put(map.orphans.without(goes)?))
 }
 
 fn with(volume: &VolumeRecord, attachments: Attachments) -> VolumeRecord {

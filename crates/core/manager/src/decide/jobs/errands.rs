@@ -189,7 +189,7 @@ fn attached(
     entropy: u64,
 ) -> Result<VolumeRecord, Error> {
     lookup::gateway(map, Some(map.gateways.get(&gateway).map_or("?", |it| &it.info.name)))?;
-    checks::check_room_at(map, gateway)?;
+    checks::check_room_to_attach(map, &volume, gateway)?;
     let holder = Attachment::new(AttachmentId::drawn(volume.spec.id, entropy), gateway);
     volume.attachments = volume.attachments.attaching(holder).expect("it is detached");
     volume.generation += 1;

@@ -10,7 +10,8 @@ pub fn decide(view: View, call: &mut Call, drawn: u64) -> Result<Step<Response>,
     let (map, shown) = (view.map, |volume| super::shown(view, volume));
     Ok(match &mut call.request {
         Request::Attach { name, how } => {
-            attachments::attach(map, name, how, drawn, &mut call.first_number)?.map(shown)
+            attachments::attach(map, name, how, (call.seen, drawn), &mut call.first_number)?
+                .map(shown)
         }
         Request::Invite { name, gateway } => {
             attachments::invite(map, name, gateway.as_deref(), drawn, &mut call.first_number)?

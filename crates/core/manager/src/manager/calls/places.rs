@@ -11,7 +11,10 @@ use crate::mirror::Window;
 pub fn decide(view: View, call: &mut Call, drawn: u64) -> Result<Step<Response>, Error> {
     let map = view.map;
     Ok(match &mut call.request {
-        Request::Drain { place } => notices::drain(view, place, call.seen)?.map(Response::Place),
+        Request::Drain { place } => {
+            slots::check_drain(view, place)?;
+            notices::drain(view, place, call.seen)?.map(Response::Place)
+        }
         Request::Undrain { place } => notices::undrain(view, place)?.map(Response::Place),
         Request::FindToRemove { place } => {
             Step::Done(Response::Place(slots::find_to_remove(view, place)?.place()))

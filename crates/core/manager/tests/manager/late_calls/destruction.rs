@@ -149,3 +149,26 @@ fn a_forced_job_deposes_the_guest_only_if_it_is_done() {
     world.call_as_of(1, Request::Job(delete(true)), seen).unwrap();
     assert_eq!(names_in_trash(&mut world), ["db"]);
 }
+
+fn admit(world: &mut World, ticket: u64) {
+    let id = show(world).attachments[0].id.parse().unwrap();
+    gateway_makes(world, Move::Admit { id, ticket });
+}
+
+#[test]
+fn a_new_client_stops_an_earlier_job_whether_or_not_that_has_begun() {
+    for request in [jobs::delete, jobs::rollback] {
+        let mut world = attached();
+        let (request, seen) = (request(&mut world), revision(&mut world));
+        admit(&mut world, 1);
+        let late = world.call_as_of(1, Request::Job(request.clone()), seen);
+        assert_eq!(late.map_err(|it| it.kind), Err(ErrorKind::Outdated));
+
+        let job = ask(&mut world, request.clone());
+        admit(&mut world, 1);
+        assert_eq!(jobs::state(&mut world, &job), JobState::Running, "a repeat is no new client");
+        admit(&mut world, 2);
+        assert_eq!(jobs::state(&mut world, &job), JobState::Cancelled);
+        assert_eq!(show(&mut world).attachments[0].state, AttachmentState::Active);
+    }
+}

@@ -12,6 +12,9 @@ use holdfast_wire::stream::{ParentRelation, Write};
 use super::sequencer::Sequencer;
 use crate::context::{Context, Purpose, Rare, Tier};
 
+/// As [`Operation::credits_for_markers`] counts them.
+const MARKERS_IN_A_BLOCK: u64 = 8;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     Data {
@@ -21,6 +24,11 @@ pub enum Need {
     Marker,
     /// A trim of data in its own layer. Its marker takes less than that gives back.
     Freeing,
+    /// The part of a block at either end of a trim, which has to be written as data. If it `replaces`
+    /// data in its own layer, it soon gives back what it takes.
+    EndOfTrim {
+        replaces: bool,
+    },
     /// A clone that is being flattened records that its parent has lost these blocks.
     LossMarkers {
         blocks: BlockSet,
@@ -133,15 +141,25 @@ impl Need {
             Self::Data { blocks } => blocks.into(),
             Self::Marker | Self::Freeing => Operation::credits_for_markers(1),
             Self::LossMarkers { blocks } => Operation::credits_for_markers(blocks.len() as u64),
+            Self::EndOfTrim { .. } => 1,
             Self::Nothing => 0,
         }
     }
 
-    /// What a write that would leave markers really needs, now that its blocks have been looked at.
+    /// What a trim, or a write that would leave markers, really needs, now that its blocks have been looked at.
     /// `None` until they have.
     pub fn surveyed(cx: &Context, write: &Write, survey: &Survey) -> Option<Self> {
         if survey.reads != [None; 2] {
             return None;
+        }
+        // After an accepted loss, even an old marker may read as an error.
+        let has_lost_data = cx.route.record.loss_of(write.extent.object.volume).is_some();
+        if let Some(payload) = &write.payload {
+            // A clone's padded write is merged only with a block that the clone itself has.
+            let is_void = survey.present.without(survey.trimmed).is_empty()
+                && payload.bytes.iter().all(|&byte| byte == 0);
+            let end = Self::EndOfTrim { replaces: survey.has_data };
+            return Some(if is_void && !has_lost_data { Self::Nothing } else { end });
         }
         // An earlier try may have copied the block before the parent lost it.
         if write.parent_relation == ParentRelation::CopyUp {
@@ -154,8 +172,6 @@ impl Need {
         }
         let is_covering = write.parent_relation == ParentRelation::Covering;
         let showing = if is_covering { write.extent.blocks() } else { survey.present };
-        // After an accepted loss, even an old marker may read as an error.
-        let has_lost_data = cx.route.record.loss_of(write.extent.object.volume).is_some();
         Some(match has_lost_data || !showing.without(survey.trimmed).is_empty() {
             _ if survey.has_data => Self::Freeing,
             true => Self::Marker,
@@ -168,8 +184,8 @@ impl Need {
         match self {
             Self::Nothing | Self::Freeing => None,
             _ if write.acknowledged => Some(Tier::Resends),
-            Self::Marker => Some(Tier::Markers),
-            Self::Data { .. } | Self::LossMarkers { .. } => None,
+            Self::Marker | Self::EndOfTrim { replaces: false } => Some(Tier::Markers),
+            Self::Data { .. } | Self::EndOfTrim { .. } | Self::LossMarkers { .. } => None,
         }
     }
 
@@ -190,6 +206,11 @@ impl Need {
         let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
         match self {
             Self::Nothing | Self::Freeing => Room::Plenty,
+            Self::EndOfTrim { replaces: true }
+                if sequencer.allowance(Tier::Upkeep).is_none_or(|it| it.blocks > 0) =>
+            {
+                Room::Plenty
+            }
             _ if self.shared_tier(write).is_some_and(is_within_share) => Room::Plenty,
             _ if write.acknowledged => Room::Reclaiming,
             // Flattening can wait, and tries again by itself.
@@ -220,6 +241,8 @@ impl Need {
             "a write took room that is kept for making room"
         );
         let group = cx.local.reservations.reserve_used.entry(cx.route.record.id).or_default();
-        *group.entry((write.extent.object.volume, tier)).or_default() += self.blocks();
+        let is_among_markers = tier == Tier::Markers && write.payload.is_some();
+        let charge = if is_among_markers { MARKERS_IN_A_BLOCK } else { self.blocks() };
+        *group.entry((write.extent.object.volume, tier)).or_default() += charge;
     }
 }

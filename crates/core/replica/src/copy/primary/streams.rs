@@ -85,6 +85,8 @@ impl Stream {
         let write = self.queue.front().filter(|write| write.merge.is_none())?;
         let has_markers =
             || self.copy_ups.proven.get(&write.number).is_some_and(|it| !it.markers.is_empty());
+        let is_end_of_trim = write.extent.count == 1 && self.zeroings.contains(&write.number);
+        let is_trim = |need| is_end_of_trim || need == Need::Marker;
         match (Need::of(cx, sequencer, write, self.beneath.as_ref()), &self.survey) {
             (None, _) => {
                 self.beneath
@@ -92,11 +94,12 @@ impl Stream {
                 None
             }
             (Some(Need::LossMarkers { .. }), _) if !has_markers() => Some(Need::Nothing),
-            (Some(Need::Marker | Need::LossMarkers { .. }), Some(survey)) => {
+            (Some(need), Some(survey)) if need != Need::Nothing => {
                 Need::surveyed(cx, write, survey)
             }
-            (Some(need @ (Need::Marker | Need::LossMarkers { .. })), None)
-                if need != Need::Marker || sequencer.room() != Room::Plenty =>
+            (Some(need), None)
+                if matches!(need, Need::LossMarkers { .. })
+                    || (is_trim(need) && sequencer.room() != Room::Plenty) =>
             {
                 if sequencer.applied(cx) >= self.last_numbered {
                     self.survey = Some(Survey::ask(cx, write.extent));
@@ -389,7 +392,9 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
     assert!(stream.state == State::Open, "only a stream that is fenced in may write");
     assert_eq!(extent.object.volume, stream.id.volume, "a stream writes only its own volume");
     let operation = match (payload, need) {
-        (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
+        (Some(payload), Need::Data { .. } | Need::EndOfTrim { .. }) => {
+            Operation::Write { extent, payload }
+        }
         (None, Need::LossMarkers { blocks }) => {
             cx.count(Rare::LossCopiedUp);
             markers.retain(|&(index, _)| blocks.contains(index));

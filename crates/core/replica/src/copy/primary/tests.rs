@@ -182,7 +182,11 @@ fn an_export_from_before_an_accepted_loss_reads_nothing_and_gets_no_pass() {
             peers: Vec::new(),
             map_version: Some(MapVersion { revision, writer: WriterId(1) }),
         })));
-        primary.handle_request(&mut it.cx(), lane, ToPrimary { drive: A, stream, request, permit });
+        primary.handle_request(
+            &mut it.cx(),
+            lane,
+            ToPrimary { drive: A, start: Default::default(), stream, request, permit },
+        );
         let is_refused = it.shared.post.outgoing.iter().any(|it| {
             matches!(&it.message, Message::ToLane(to) if to.reply == Reply::Closed(Closure::Reset))
         });

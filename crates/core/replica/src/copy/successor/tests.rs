@@ -152,6 +152,21 @@ fn an_old_copy_and_a_standby_go_on_only_once_the_copies_are_written_off() {
     assert_eq!(find(&written_off, &[(C, &old), (W, &running)]), found(C, W, None));
 }
 
+/// The survivor had `B` counted, and was lost before that had activated.
+#[test]
+fn a_copy_that_has_just_been_counted_succeeds_the_survivor_unless_it_would_give_blocks_up() {
+    let (group, counted, witnesses) = (GroupId(0), vec![A, B], vec![W]);
+    let count = Proposal { group, config: 2, primary: A, counted, witnesses, close_vote: true };
+    let record = record().after(&count).unwrap();
+    let delta = standby(3).delta.map(|it| Delta { epoch: Epoch { config: 3, round: 1 }, ..it });
+    let running = ReplicaInfo { unbroken: true, delta, ..standby(3) };
+    let search = |sequence| {
+        find(&record, &[(B, &ReplicaInfo { is_whole: true, ..witness(sequence) }), (W, &running)])
+    };
+    assert_eq!(search(3), found(B, W, None));
+    assert_eq!(search(4), Search::Unproven(W));
+}
+
 #[test]
 fn a_standby_that_has_restarted_needs_an_operator() {
     let answers = [(C, &old_copy(5)), (W, &standby(3))];

@@ -64,6 +64,7 @@ impl Copies {
         let known = self.route(route.record.id).filter(|it| it.freshness() < route.freshness());
         let is_doubtful = known.is_some_and(|known| {
             !route.record.lists(self.local.id)
+                || route.site(self.local.id).is_some_and(|it| self.local.start.is_before(it.start))
                 || known.record.has_parted_from(&route.record)
                 || self.local.map_versions.embargo().is_some()
         });
@@ -163,6 +164,7 @@ impl Copies {
             self.local.resting_until =
                 self.stability.handle_drop(shared.now, group, &shared.timing);
         }
+        self.local.peer_starts.learn(route);
         // After a refusal the copy describes itself as newer than its route, which a rebuild notices.
         let _ = saved_routes::save(&mut self.local.store, route);
         for (shard, peer) in Peer::all_in(route, me).filter(|(shard, _)| *shard != shared.post.me) {

@@ -24,6 +24,8 @@ use crate::now;
 
 /// Enough for four connections that each have all that they may.
 pub const MOST_BUFFERED_BYTES: usize = 256 << 20;
+/// The unread replies with which a handshake may go beyond that.
+const MOST_HANDSHAKE_BYTES: usize = 4096;
 /// How often to ask the kernel whether a client over TCP has received its answers.
 const DELIVERY_CHECK: Duration = Duration::from_millis(2);
 
@@ -234,9 +236,11 @@ impl Frontend for Nbd {
         Ok(())
     }
 
-    /// A write that has begun to arrive has been charged, and only its end can free that.
+    /// A write that has begun to arrive has been charged, and only its end can free that. A handshake
+    /// goes on while its client reads the replies.
     fn has_room(&self) -> bool {
         self.session.awaited_bytes() > 0
+            || (self.session.is_in_handshake() && self.charged_bytes < MOST_HANDSHAKE_BYTES)
             || self.buffered.load(Ordering::Relaxed) < MOST_BUFFERED_BYTES
     }
 

@@ -17,6 +17,8 @@
 **Our wrong guess** was that the machine's addresses would do wherever no disk has a name. Servers on tmpfs that moved to another network namespace then all became duplicates.
 Files in memory are now exempt, and within one boot the kernel's number for a disk is a name too.
 
+A separate model run then undid an upgrade, moved the drives under release 2, and upgraded again. The old footings made them all duplicates. A footing now counts only with the medium that it was recorded for (`a_footing_is_void`).
+
 **The tests.** `a_footing_goes_by_the_machine_only_where_no_disk_has_a_name` and `a_store_of_release_2_takes_its_first_footing`. We did not try ZFS, NFS or an overlay.
 
 **The cost.** Such a drive becomes a duplicate when all its machine's network cards change, or its address if there are none, as in a container. One catches up unaided. If all do at once, they need `drive adopt --newest`.

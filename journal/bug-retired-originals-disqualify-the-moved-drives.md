@@ -11,4 +11,9 @@
 
 **The tests.** `a_displaced_drive_stands_aside_too` and `owners::originals_that_return_together`.
 
-**The cost.** Going back to the originals takes `drive adopt --newest` on them first.
+**The cost.** Going back to the originals takes a start at which they stand aside, and then `drive adopt --newest`. So does any adopted copy whose original has started since it was made.
+
+**Our mistakes.** A separate model run that attacked the fix found two.
+
+- The originals now stood aside unseen, so `accept-loss --keep-old-data` restarted their groups empty on other drives. It is now refused while such a drive stands aside (`owners::originals_that_return_together`).
+- The mark never lapsed. Copies that were adopted for a move that was called off could shut out their originals much later. It now overrules a later start only if the drive had already stood aside for one (`an_operators_word_overrules_only`).

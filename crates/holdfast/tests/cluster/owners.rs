@@ -268,9 +268,15 @@ fn originals_that_return_one_at_a_time_after_a_false_word_lose_nothing() -> Resu
         // Long enough to be let in, and to be overwritten.
         std::thread::sleep(Duration::from_secs(5));
     }
+    let advice = remedy(&cluster, &cluster.drive_paths()?[2], "--newest")?;
+    cluster.stop(&SERVERS[2..])?;
+    follow(&cluster, &advice)?;
+    cluster.start(&SERVERS[2..])?;
     eventually("status to lead back", || {
+        let are_up = cluster.status()?.drives.iter().all(|it| it.condition == "up");
         let status = cluster.run("status")?;
-        Ok(status.contains("`holdfast accept-loss --all --keep-old-data`").then_some(()))
+        Ok((are_up && status.contains("`holdfast accept-loss --all --keep-old-data`"))
+            .then_some(()))
     })?;
     cluster.run("accept-loss --all --keep-old-data --yes")?;
     expect_newest(&cluster)?;
@@ -281,6 +287,9 @@ fn originals_that_return_one_at_a_time_after_a_false_word_lose_nothing() -> Resu
 fn originals_that_return_together_stand_aside_until_an_operator_goes_back_to_them() -> Result<()> {
     let (mut cluster, copies) = with_old_copies()?;
     cluster.stop(&SERVERS)?;
+    for (drive, copy) in cluster.drive_paths()?.iter().zip(&copies) {
+        shell::run(Command::new("cp").arg("--sparse=always").arg(drive).arg(copy))?;
+    }
     shell::run(cluster.command("drive adopt --newest").args(&copies))?;
     let mut remedies = Vec::new();
     for _ in 0..2 {
@@ -290,6 +299,7 @@ fn originals_that_return_together_stand_aside_until_an_operator_goes_back_to_the
         cluster.start(&SERVERS)?;
         let advice = |it: &PathBuf| remedy(&cluster, it, "saved on the copy is then lost");
         remedies = cluster.drive_paths()?.iter().map(advice).collect::<Result<_>>()?;
+        refused(&mut cluster.command("accept-loss --all --keep-old-data --yes"), "not believed")?;
         cluster.stop(&SERVERS)?;
     }
     remedies.iter().try_for_each(|it| follow(&cluster, it))?;

@@ -79,11 +79,11 @@ impl Starter {
 /// What a store has recorded about where it ran before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Past {
-    /// An operator has chosen it over any other with its identity. A server of release 2 gives no reason to doubt that.
+    /// An operator has chosen it over a later start. A server of release 2 gives no reason to doubt that.
     #[default]
     VouchedFor,
     Recorded,
-    /// It is new, or is release 1's, or release 2 has taken an operator's word for it.
+    /// It is new, or is release 1's, or has an operator's word from before it knew of any later start.
     Unrecorded,
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{BLOCK_BYTES, DriveId, GroupId, Version};
 use holdfast_map::{AcceptedLoss, GroupRecord, VolumeSpec};
-use holdfast_wire::control::{CopyState, Stall};
+use holdfast_wire::control::{CopyState, DriveState, Stall};
 
 use super::placement::Placer;
 use super::rebuild::racks;
@@ -198,6 +198,23 @@ fn check_none_is_opening(view: View, group: &GroupRecord) -> Result<(), Error> {
     })
 }
 
+/// A duplicate or a displaced drive takes no part, so the group would go on without all that it holds.
+fn check_none_stands_aside(view: View, group: &GroupRecord) -> Result<(), Error> {
+    let mut bays =
+        view.reports().flat_map(|(_, it)| it.drives.iter().map(move |bay| (&it.server, bay)));
+    let aside = bays.find(|(_, bay)| {
+        matches!(bay.state, DriveState::Unopened(_))
+            && bay.arrival.is_some_and(|found| away(view, group).any(|it| it == found.drive))
+    });
+    aside.map_or(Ok(()), |(server, bay)| {
+        Err(ErrorKind::Conflict.because(format!(
+            "{server}:{} has data of {} that would be given up, since that drive is not believed. To \
+             use it, adopt it as `holdfast status` says. To go on without it, take it out of its server",
+            bay.slot, group.id
+        )))
+    })
+}
+
 /// A record has room for only so many names, and only those of drives that an operator has removed make
 /// way. Any other may come back, even one that has failed or been replaced.
 fn overrule(
@@ -299,6 +316,7 @@ pub fn accept(
         let group = find(view, id)?;
         if group.history_from <= *first_configs.entry(id).or_insert(group.config) {
             check_is_lost(view, group, request)?;
+            check_none_stands_aside(view, group)?;
             check_none_is_opening(view, group)?;
             pending.insert(id, group);
         }

@@ -160,6 +160,7 @@ impl Enrolment {
             }
             _ if standing == Standing::OriginalIsNeeded => {
                 shared.post.has_news |= self.aside().is_none();
+                medium::note_latest_start(store, known_starts);
                 self.step = Step::StandingAside(Aside::OriginalIsNeeded { known_starts });
                 self.contest = None;
                 self.asking = Some((shared.nonce(), shared.now + DUPLICATE_ASKS_EVERY));
@@ -325,6 +326,15 @@ mod tests {
             let (copy, _) = start_on(&mut it, Step::Presenting, (1, footing), Standing::Clear);
             assert_eq!(copy.outdated, expected, "{footing:?}");
         }
+    }
+
+    #[test]
+    fn a_footing_is_void_once_release_2_has_recorded_another_medium() {
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        start_on(&mut it, Step::Presenting, (1, Some(5)), Standing::Clear);
+        medium::forget_medium(&mut it.local.store).unwrap();
+        start_on(&mut it, Step::Presenting, (2, None), Standing::Clear);
+        assert!(!start_on(&mut it, Step::Presenting, (2, Some(6)), Standing::Clear).0.outdated);
     }
 
     /// It may have died just after raising its count, which its clone then counted too.

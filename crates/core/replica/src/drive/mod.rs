@@ -396,13 +396,14 @@ impl Drive {
             None => DriveState::Starting,
         };
         let (drive, arrival, state) = match &mut self.stage {
-            // Without its id, so that the original is not refused as a second user of that.
+            // As not admitted, so that the original is not refused as a second user of its id.
             Stage::Open(open) if open.aside().is_some() => {
                 let advice = match open.is_duplicate() {
                     true => arrival::advice_on_duplicate(config, &self.slot),
                     false => arrival::advice_on_displaced(config, &self.slot),
                 };
-                (None, None, DriveState::Unopened(advice))
+                let arrival = control::Arrival { drive: open.id(), is_admitted: false };
+                (None, Some(arrival), DriveState::Unopened(advice))
             }
             Stage::Open(open) => return open.report(shared),
             Stage::Arriving(arrival) => (None, arrival.report(), starting),

@@ -6,7 +6,7 @@
 use holdfast_block::DriveId;
 use serde::{Deserialize, Serialize};
 
-use crate::GroupRecord;
+use crate::{COPIES, GroupRecord, Route};
 
 /// Past terms matter only while changes follow one another with no write saved in between. Beyond
 /// these, only each drive's last is kept, to show that it may hold saved writes.
@@ -77,6 +77,12 @@ impl GroupRecord {
         self.counts(drive) || self.is_witness(drive)
     }
 
+    /// A flattening gives saved blocks a new place, where an old copy cannot repair them. So it is like
+    /// a merge, unless three drives take them.
+    pub fn may_flatten(&self) -> bool {
+        self.awaited().count() >= COPIES || self.may_merge()
+    }
+
     /// The terms that go on, and then those that have ended, the latest first.
     pub fn terms(&self) -> impl Iterator<Item = Term> + '_ {
         self.present_terms().chain(self.past_terms.iter().copied())
@@ -136,6 +142,18 @@ impl GroupRecord {
             }
         }
         self.past_terms = past;
+    }
+}
+
+impl Route {
+    /// Whether the drive would be lost with the server of one of those.
+    pub fn shares_a_server(
+        &self,
+        drive: DriveId,
+        others: impl IntoIterator<Item = DriveId>,
+    ) -> bool {
+        let server = |drive| self.site(drive).map(|site| site.shard.server);
+        others.into_iter().any(|other| other != drive && server(other) == server(drive))
     }
 }
 

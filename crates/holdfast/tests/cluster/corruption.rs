@@ -557,3 +557,43 @@ fn a_tiny_scrub_period_is_served() -> Result<()> {
     cluster.wait_healthy()?;
     cluster.finish()
 }
+
+#[test]
+fn a_flattening_waits_for_an_absent_copy_that_has_no_witness() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.cluster.run("snapshot create precious@gold")?;
+    scene.cluster.run("volume clone precious@gold vm")?;
+    let mut clone = open(&scene.cluster, "vm")?;
+    scene.cluster.stop(&["server3"])?;
+    let _flatten = Running::start(&mut scene.cluster.command("volume flatten vm"))?;
+    let is_flat = |it: &Cluster| anyhow::Ok(json(it, "volume show vm")?["parents"][0].is_null());
+    eventually("the flattening to pause or to end", || {
+        let problems = scene.cluster.status()?.problems;
+        let has_paused = problems.iter().any(|it| it.what.contains("is out"));
+        Ok((has_paused || is_flat(&scene.cluster)?).then_some(()))
+    })?;
+    // Time for a flattening that has not really paused to copy something.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    (0..2).try_for_each(|drive| scene.corrupt(drive, &spared_on(2)))?;
+    scene.cluster.start(&["server3"])?;
+    eventually("the flattening to end", || Ok(is_flat(&scene.cluster)?.then_some(())))?;
+    scene.cluster.wait_healthy()?;
+    expect_at(&mut clone, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+#[test]
+fn a_lost_block_beneath_a_deleted_snapshot_is_forgotten_once_it_is_rewritten() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.cluster.run("snapshot create precious@once")?;
+    scene.cluster.run("snapshot delete precious@once")?;
+    (0..3).try_for_each(|drive| scene.corrupt(drive, &[0]))?;
+    refused(&mut scene.cluster.command("scrub --wait"), "cannot be read")?;
+    save(&mut scene.disk, &scene.data[..BLOCK])?;
+    eventually("the alarm to end", || {
+        Ok(scene.cluster.status()?.lost_blocks.is_empty().then_some(()))
+    })?;
+    scene.cluster.run("scrub --wait")?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}

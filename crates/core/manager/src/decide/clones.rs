@@ -121,8 +121,11 @@ pub fn cancel_flattening<'a>(
         next.history.end_permits_of_this_shape();
     }
     if volume.history.may_copy() || volume.history.leftovers == Leftovers::Kept {
-        let may_check = map.active_release() >= Release::THREE && has_sound_parents(view, volume);
-        next.history.leftovers = if may_check { Leftovers::Checking } else { Leftovers::Kept };
+        next.history.leftovers = match has_sound_parents(view, volume) {
+            true if map.active_release() >= Release::THREE => Leftovers::Checking,
+            true => Leftovers::Dropping,
+            false => Leftovers::Kept,
+        };
     }
     Ok(layers::change(map, volume, next))
 }

@@ -10,8 +10,7 @@ use std::time::Duration;
 use holdfast_block::DriveId;
 
 use super::balance::{self, FULLEST};
-use super::rebuild::awaited_for_tail;
-use super::rebuild::racks;
+use super::rebuild::{awaited_for_tail, has_work_waiting, racks};
 use super::{Step, erasure, tokens};
 use crate::COPIES;
 use crate::api::{DriveCondition, Duty, Error, ErrorKind, Place, PlaceKind};
@@ -28,8 +27,20 @@ type Outcome = Result<Step<Place>, Error>;
 /// `seen` is the revision that the caller saw before its first try.
 pub fn drain(view: View, place: &Place, seen: Option<Revision>) -> Outcome {
     let scope = find(view, place)?;
-    let notices = draining(view, &scope, seen)?;
-    Ok(change(view.map, &scope, |it| *it = notices))
+    match draining(view, &scope, seen) {
+        // Its copies have nowhere to go, so only the wait for them ends.
+        Err(_) if holds_up_a_merge(view, &scope) => Ok(change(view.map, &scope, |it| {
+            it.drained_while_away.extend(view.map.drives_in(&scope));
+        })),
+        notices => notices.map(|notices| change(view.map, &scope, |it| *it = notices)),
+    }
+}
+
+/// Or a flattening.
+fn holds_up_a_merge(view: View, scope: &Scope) -> bool {
+    let mut groups = view.map.drives_in(scope).flat_map(|drive| view.map.groups_on(drive));
+    view.map.drives_in(scope).all(|drive| is_dead(view, drive))
+        && groups.any(|id| has_work_waiting(view, &view.map.groups[&id]))
 }
 
 fn draining(view: View, scope: &Scope, seen: Option<Revision>) -> Result<Notices, Error> {

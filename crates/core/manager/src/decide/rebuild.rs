@@ -178,13 +178,14 @@ fn has_new_drive_in_its_slot(view: View, drive: DriveId) -> bool {
     })
 }
 
-/// A change of the record pauses the group, so this is first said when a merge is waiting for it.
+/// A change of the record pauses the group, so this is first said when some work is waiting for it.
 fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord, next: &[Member]) -> bool {
     let is_gone = |drive| {
         let is_long_away = !view.is_up(drive) && view.absent_for(drive) >= config.rebuild_grace;
         erasure::is_given_up(view, drive)
             || (is_long_away
-                && view.map.is_leaving(drive)
+                && (view.map.is_leaving(drive)
+                    || view.map.notices.drained_while_away.contains(&drive))
                 && view.opening_anywhere(drive).is_none())
     };
     // It may return after all, so merges wait for its rebuild, unless that needs the room which they free.
@@ -202,10 +203,16 @@ fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord, next: &[Mem
         group.witnesses.is_empty() && view.is_up(drive) && view.headroom(drive) != Headroom::Enough
     };
     let mut old = group.members.iter().filter(|it| it.was_counted && it.counted_since.is_none());
-    let is_owed = || view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some());
     group.relies_on_uncounted()
         && old.all(|it| is_gone(it.drive) || seems_gone(it.drive) || awaits_room(it.drive))
-        && (group.has_no_old_copy || is_owed())
+        && (group.has_no_old_copy || has_work_waiting(view, group))
+}
+
+/// Whether a merge or a flattening waits for a copy that is out.
+pub fn has_work_waiting(view: View, group: &GroupRecord) -> bool {
+    let mut volumes = view.map.volumes_in(group.id).filter_map(|id| view.map.volumes.get(&id));
+    (!group.may_merge() && view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some()))
+        || (!group.may_flatten() && volumes.any(|it| it.history.flattening))
 }
 
 /// A drive that was let go comes first if it may have a lost block. Otherwise it comes last, for when

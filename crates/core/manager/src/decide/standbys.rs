@@ -5,7 +5,7 @@
 //! In a large cluster the groups of one copyset have the same two, because a witness and the two
 //! copies beside it are one more set of three drives whose loss would lose data.
 //! A standby that is a witness now is never replaced from here; its primary relieves it first.
-//! A group that is about to go on without a witness is first offered more.
+//! A group that is about to go on without a witness on a third server is first offered more, even drained drives.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -137,7 +137,7 @@ impl<'a> Candidates<'a> {
     }
 }
 
-/// The record to write instead of `next`, which would leave two copies with no witness, if there are
+/// The record to write instead of `next`, which would leave two copies with no witness on a third server, if there are
 /// drives that the primary could not ask. It drops nobody, and only makes those standbys too. Reports
 /// are too old to show which of them have just stopped, so the primary finds out, and proposes again.
 pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option<GroupRecord> {
@@ -147,9 +147,11 @@ pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option
         true => !is_full(view, drive),
         false => !view.is_gone(drive),
     };
+    let is_drained = |drive| view.map.duty(drive) == Duty::Draining && view.is_up(drive);
     let is_untried = |&drive: &DriveId| {
         !group.lists(drive)
-            && matches!(view.map.duty(drive), Duty::InService | Duty::Limping)
+            && (matches!(view.map.duty(drive), Duty::InService | Duty::Limping)
+                || is_drained(drive))
             && may_answer(drive)
             && !view.is_left_alone(group.id, drive)
     };
@@ -161,8 +163,11 @@ pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option
         untried.retain(|&it| !view.map.is_limping(it));
     }
     let is_apart = |&drive: &DriveId| fit(view, group, drive) != Fit::SameServer;
-    if untried.iter().any(|it| is_apart(it) && view.is_up(*it)) {
+    if !next.witnesses.is_empty() || untried.iter().any(|it| is_apart(it) && view.is_up(*it)) {
         untried.retain(is_apart);
+    }
+    if untried.iter().any(|&it| !is_drained(it) && view.is_up(it)) {
+        untried.retain(|&it| !is_drained(it));
     }
     untried.sort_by_cached_key(|&drive| {
         let is_beside = next.counted().any(|it| view.map.rack(it) == view.map.rack(drive));
@@ -207,7 +212,14 @@ pub fn excused(view: View, group: &GroupRecord) -> Vec<DriveId> {
     let is_at_risk = group.members.iter().any(|member| view.map.is_in_maintenance(member.drive))
         || group.on_probation.is_some()
         || !group.is_counted_in_three_racks();
-    let is_going = |&drive: &DriveId| view.map.duty(drive) != Duty::InService;
+    let is_third = |drive| view.is_up(drive) && !shares_a_server(view, drive, group.counted());
+    let is_in_service = |drive| view.map.duty(drive) == Duty::InService;
+    let is_last_resort = |drive| {
+        view.map.duty(drive) == Duty::Draining
+            && is_third(drive)
+            && !group.pure_standbys().any(|it| is_in_service(it) && is_third(it))
+    };
+    let is_going = |&drive: &DriveId| !is_in_service(drive) && !is_last_resort(drive);
     group.pure_standbys().filter(|drive| is_at_risk && is_going(drive)).collect()
 }
 
@@ -221,9 +233,17 @@ fn by_rack<'a>(view: View<'a>) -> BTreeMap<&'a str, Vec<DriveId>> {
     racks
 }
 
-fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
+pub fn shares_a_server(
+    view: View,
+    drive: DriveId,
+    mut others: impl Iterator<Item = DriveId>,
+) -> bool {
     let server = |drive| view.map.drives.get(&drive).map(|record| record.shard.server);
-    if group.members.iter().any(|member| server(member.drive) == server(drive)) {
+    others.any(|other| server(other) == server(drive))
+}
+
+fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
+    if shares_a_server(view, drive, group.members.iter().map(|member| member.drive)) {
         Fit::SameServer
     } else if group.members.iter().any(|it| view.map.rack(it.drive) == view.map.rack(drive)) {
         Fit::Beside

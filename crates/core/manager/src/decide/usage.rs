@@ -120,6 +120,11 @@ impl<'a> Contents<'a> {
         first.filter(|_| self.volume.tenancy.created_at.is_none()).map_or(0, |it| bytes(it.data))
     }
 
+    /// Whether anything has been written or trimmed in the writing layer.
+    pub fn has_new_writes(&self) -> bool {
+        self.layers.get(&self.volume.spec.layer).is_some_and(|it| it.covered > 0)
+    }
+
     /// What the layers hold that only the volume itself reads, and how much of that its writing layer may hide.
     pub fn left_by_deleted_snapshots(&self) -> (u64, u64) {
         let blocks = |layer| self.layers.get(&layer).copied().unwrap_or_default();

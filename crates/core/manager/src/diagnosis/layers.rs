@@ -48,7 +48,7 @@ pub fn examine(view: View, status: &mut Status) {
     }
     if !keeping.is_empty() {
         status.notes.push(format!(
-            "The flattening of {} was called off while a parent was in trouble or an upgrade was unfinished, \
+            "The flattening of {} was called off while a parent was in trouble, \
              so what it had copied is kept. Once that is over, `holdfast volume flatten --cancel` frees the space.",
             some("volume", &keeping)
         ));
@@ -70,7 +70,8 @@ pub fn examine(view: View, status: &mut Status) {
             Cause::CopyIsOut => (
                 format!("while a copy of {groups} is out"),
                 "It goes on once that copy has returned, or has been rebuilt. If its drive is gone \
-                 for good, replace or `holdfast drain` it.",
+                 for good, replace it, or `holdfast drain` it, which ends this wait once it has been away for the \
+                 rebuild's grace period.",
             ),
             Cause::DamagedBlock => (
                 format!("at a damaged block in {groups}, which a drive that is away may have"),
@@ -102,6 +103,9 @@ fn of_flattening(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     let read: Vec<_> = parents.flat_map(|it| it.groups.iter().copied()).collect();
     let lacks_room = !history.copied && view.lacks_headroom(own);
     (lacks_room.then_some((Cause::Room, Vec::new())))
+        .or_else(|| {
+            blame(view, own, Cause::CopyIsOut, |_, it| !history.copied && !it.may_flatten())
+        })
         .or_else(|| of_gateway(view, volume))
         .or_else(|| blame(view, &[&own[..], &read].concat(), Cause::NotServing, is_not_serving))
         .or_else(|| blame(view, &read, Cause::DamagedBlock, awaits_a_drive))
@@ -110,11 +114,13 @@ fn of_flattening(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
 
 fn of_merging(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     let history = &volume.history;
-    if history.leftovers == Leftovers::Checking {
+    if matches!(history.leftovers, Leftovers::Checking | Leftovers::Dropping) {
         let read = Vec::from_iter(history.parents.iter().flat_map(|it| it.groups.iter().copied()));
-        return blame(view, &read, Cause::NotServing, is_not_serving).or_else(|| {
-            blame(view, &volume.spec.groups, Cause::CopyIsOut, |_, it| !it.may_merge())
-        });
+        if let Some(hindrance) = blame(view, &read, Cause::NotServing, is_not_serving) {
+            return Some(hindrance);
+        } else if history.leftovers == Leftovers::Checking {
+            return blame(view, &volume.spec.groups, Cause::CopyIsOut, |_, it| !it.may_merge());
+        }
     }
     let Some(merging) = &history.merging else {
         // Its layers have to be left and sealed first.

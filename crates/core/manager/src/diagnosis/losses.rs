@@ -5,12 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{BLOCK_BYTES, DriveId, GroupId};
+use holdfast_block::{BLOCK_BYTES, DriveId, GroupId, VolumeId};
 
 use super::some;
 use crate::api::{LostBlock, Status};
 use crate::decide::{affected, erasure, loss};
 use crate::fleet::View;
+
+/// An image can have thousands of clones. Each is listed with one of its lost blocks, and with more up to this many in all.
+const MOST_OF_CLONES: usize = 1024;
 
 pub fn examine(view: View, status: &mut Status) {
     let bays = || view.reports().flat_map(|(_, report)| &report.drives);
@@ -20,7 +23,7 @@ pub fn examine(view: View, status: &mut Status) {
     let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<DriveId>)>::new();
     for (bay, loss) in bays().flat_map(|bay| bay.losses.iter().map(move |loss| (bay, loss))) {
         if let Some(volume) = view.map.volumes.get(&loss.volume) {
-            let (offsets, unasked) = by_volume.entry(&volume.spec.name).or_default();
+            let (offsets, unasked) = by_volume.entry((&volume.spec.name, loss.volume)).or_default();
             offsets.insert(loss.block.saturating_mul(BLOCK_BYTES as u64));
             unasked.extend(erasure::unasked(view, bay, loss.group));
             failed_readers
@@ -36,7 +39,7 @@ pub fn examine(view: View, status: &mut Status) {
             left_alone.extend(aside.map(|&drive| (&volume.spec.name, drive)));
         }
     }
-    for (volume, (offsets, unasked)) in by_volume {
+    for ((volume, id), (offsets, unasked)) in by_volume {
         let offsets: Vec<_> = offsets.into_iter().collect();
         let at = some("offset", &offsets);
         let missed: Vec<_> = unasked.iter().copied().filter(|&drive| !view.is_up(drive)).collect();
@@ -82,8 +85,9 @@ pub fn examine(view: View, status: &mut Status) {
                 ),
             );
         }
-        let lost = |offset_bytes| LostBlock { volume: volume.clone(), offset_bytes };
-        status.lost_blocks.extend(offsets.into_iter().map(lost));
+        let lost = |&offset_bytes| LostBlock { volume: volume.clone(), offset_bytes };
+        status.lost_blocks.extend(offsets.iter().map(lost));
+        name_clones(view, volume, id, &offsets, status);
     }
 
     let damaged = bays().filter(|bay| bay.copies.iter().any(|copy| copy.awaits_repair));
@@ -96,6 +100,36 @@ pub fn examine(view: View, status: &mut Status) {
              serve with it again, as after its maintenance.",
         );
     }
+}
+
+/// Managers know neither the block's layer nor what a clone has written since, so they may name too many.
+fn name_clones(view: View, parent: &str, id: VolumeId, offsets: &[u64], status: &mut Status) {
+    let snapshots = view.map.volumes[&id].history.snapshots.iter();
+    let readers = snapshots
+        .flat_map(|it| view.map.readers_of((id, it.top())).map(|clone| (clone, it.size_bytes)));
+    let clones: BTreeMap<_, _> = readers
+        .filter_map(|(clone, size)| Some((view.map.volumes.get(&clone)?, size)))
+        .filter(|(clone, size)| clone.trashed.is_none() && offsets[0] < *size)
+        .map(|(clone, size)| (&clone.spec.name, size))
+        .collect();
+    if clones.is_empty() {
+        return;
+    }
+    status.critical(
+        format!(
+            "The 4K of {parent} at {} may also be missing from its {}.",
+            some("offset", offsets),
+            some("clone", &Vec::from_iter(clones.keys()))
+        ),
+        "Bringing the block back mends them too, but writing to their parent does not. If it has no good \
+         copy, read there in each clone, and rewrite it only in those that give an error. `holdfast status \
+         --json` lists them all under `lost_blocks`.",
+    );
+    let lost = offsets.iter().flat_map(|&offset_bytes| {
+        let within = clones.iter().filter(move |(_, size)| offset_bytes < **size);
+        within.map(move |(&name, _)| LostBlock { volume: name.clone(), offset_bytes })
+    });
+    status.lost_blocks.extend(lost.take(MOST_OF_CLONES.max(clones.len())));
 }
 
 /// A copy knows which of its blocks are lost, but not whether the volume still reads them.

@@ -20,6 +20,7 @@ mod schedules;
 mod space;
 mod unfinished;
 mod waits;
+mod witnesses;
 
 use holdfast_map::GroupRecord;
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,6 +75,7 @@ pub fn status(
     let is_map_old = refusal.is_some_and(Refusal::is_of_an_old_map);
     let mut placer = Placer::new(view, |_| true);
     let groups_well = groups::examine(view, is_map_old, &mut placer, &mut status);
+    witnesses::examine(view, &mut status);
     capacity::examine(view, &placer, &mut status);
     drives::examine(view, config, &mut status);
     space::examine(view, &mut status);

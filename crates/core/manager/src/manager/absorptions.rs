@@ -3,12 +3,13 @@
 //! A volume whose snapshot was deleted goes on in a layer above the snapshot's blocks. Overwriting or
 //! trimming those frees nothing until the two layers are merged, which `volume flatten` asks for. The
 //! managers do the same by themselves once much may be hidden, and for the volumes of a drive that is filling up.
+//! A lost block that has been rewritten is reported until then too, so they also do it for a volume that has one.
 //!
 //! Invariant: it is set off only by what guests have done since the last time, so an idle cluster
 //! merges nothing however full it is. It waits until a volume's groups have all their copies, because
 //! a copy that misses a merge is of less use if the others are then lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, LayerId, Time, VolumeId};
@@ -31,6 +32,8 @@ const PARTS_AT_REST: u64 = 64;
 const LEAST_HIDDEN_BYTES: u64 = 1 << 20;
 /// Between two merges of a volume whose guest keeps pausing.
 const REST_PERIOD: Duration = Duration::from_secs(3600);
+/// The same for one with a lost block. Managers cannot tell which of its guest's writes are to that block.
+const LOSS_PERIOD: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Absorptions {
@@ -42,6 +45,8 @@ pub struct Absorptions {
     next: VolumeId,
     /// When each was last due because it was at rest.
     rested: BTreeMap<VolumeId, Time>,
+    /// When each was last due because of a lost block.
+    mended: BTreeMap<VolumeId, Time>,
 }
 
 /// What a drive has reported since its volumes were last due.
@@ -79,6 +84,7 @@ impl Absorptions {
             view.bay(drive).into_iter().for_each(|bay| self.look_at_drive(view, drive, bay));
         }
         self.weigh_volumes(view);
+        self.look_at_losses(view);
         let volumes = &view.map.volumes;
         self.due.retain(|id, layer| {
             volumes.get(id).is_some_and(|it| it.spec.layer == *layer && has_own_layers(it))
@@ -110,6 +116,21 @@ impl Absorptions {
         }
         self.next = all.next().map(|it| it.spec.id).unwrap_or_default();
         self.rested.retain(|_, at| view.now - *at < REST_PERIOD);
+    }
+
+    fn look_at_losses(&mut self, view: View) {
+        self.mended.retain(|_, at| view.now - *at < LOSS_PERIOD);
+        let bays = view.reports().flat_map(|(_, report)| &report.drives);
+        for id in BTreeSet::from_iter(bays.flat_map(|bay| &bay.losses).map(|it| it.volume)) {
+            if let Some(volume) =
+                view.map.volumes.get(&id).filter(|_| !self.mended.contains_key(&id))
+                && Contents::of(view, volume).is_some_and(|it| it.has_new_writes())
+                && has_own_layers(volume)
+            {
+                self.due.insert(id, volume.spec.layer);
+                self.mended.insert(id, view.now);
+            }
+        }
     }
 
     fn look_at_drive(&mut self, view: View, drive: DriveId, bay: &DriveReport) {

@@ -35,6 +35,8 @@ impl Manager {
                 .get(&it.volume)
                 .is_some_and(|done| done.contains(&(it.clone(), group)))
         };
+        let layer_tasks =
+            layer_tasks.filter(move |it| !self.upkeep.leftovers.holds_back(group, it));
         layer_tasks.filter(move |it| !is_done(it)).cloned()
     }
 
@@ -69,7 +71,9 @@ impl Manager {
 
     pub(super) fn push_layer_task(&mut self, group: GroupId, layer_task: LayerTask) {
         let primary = self.map.groups.get(&group).and_then(|it| self.map.drives.get(&it.primary));
-        if let Some(primary) = primary {
+        if let Some(primary) = primary
+            && !self.upkeep.leftovers.holds_back(group, &layer_task)
+        {
             self.orders.entry(primary.shard).or_default().layer_tasks.insert((group, layer_task));
         }
     }

@@ -53,7 +53,7 @@ pub struct Upkeep {
     /// Since when every survey has found the cluster uneven.
     uneven_since: Option<Time>,
     absorptions: Absorptions,
-    leftovers: LeftoverChecks,
+    pub leftovers: LeftoverChecks,
     pub sweeper: Sweeper,
     scheduler: Scheduler,
     under_way: usize,
@@ -110,6 +110,7 @@ impl Upkeep {
 
 impl Manager {
     pub(super) fn keep_up(&mut self, now: Time) {
+        self.upkeep.leftovers.expire(now);
         if self.upkeep.under_way > 0 || !self.session.is_usable(now) {
             return;
         }

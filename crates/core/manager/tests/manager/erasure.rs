@@ -733,6 +733,77 @@ fn what_a_flattening_had_copied_is_dropped_only_once_its_parent_has_been_read_in
     }
 }
 
+/// These servers' verifications do not end meanwhile, and their earlier ones have lapsed.
+fn run_while_reading(world: &mut World, servers: &[usize], seconds: u64) {
+    let until = world.now + std::time::Duration::from_secs(seconds);
+    while world.now < until {
+        servers.iter().for_each(|&it| world.servers[it].bays[0].verifications.clear());
+        world.tick();
+    }
+}
+
+#[test]
+fn no_copies_are_dropped_on_a_reading_that_has_grown_old() {
+    for has_rotted in [false, true] {
+        let (mut world, name) = (world_with("db"), || "vm".to_owned());
+        let is_merging = |it: &mut World| it.volume(0, Request::Show { name: name() }).merging;
+        run(&mut world, [take("db@a"), clone("db@a", "vm"), Request::Flatten { name: name() }]);
+        world.script.slow_verification = true;
+        run(&mut world, [Request::CancelFlatten { name: name() }]);
+        world.script.slow_verification = false;
+        run_while_reading(&mut world, &[0], 20);
+        run_while_reading(&mut world, &[1, 2], 20);
+        assert!(is_merging(&mut world), "two servers last read the parent 20 s ago");
+        world.servers[1].bays[0].has_unlisted_damage = has_rotted;
+        world.run(20);
+        assert!(!is_merging(&mut world));
+        let notes = world.status(0).notes;
+        assert_eq!(notes.iter().any(|it| it.contains("had copied is kept")), has_rotted);
+    }
+}
+
+#[test]
+fn the_drain_of_a_dead_drive_lets_merges_go_on_although_its_copies_have_nowhere_to_go() {
+    let mut world = World::healthy(3, 3, 1);
+    let id = world.volume(0, create("db", 1 << 30, 1)).groups[0];
+    world.script.merges_wait = true;
+    run(&mut world, [take("db@a"), take("db@b"), delete("db@a")]);
+    world.servers[2].up = false;
+    world.run(GRACE_S + 20);
+    assert!(!world.groups()[id.0 as usize].may_merge());
+    let place = Place { kind: PlaceKind::Server, name: "server2".to_owned() };
+    run(&mut world, [Request::Drain { place: place.clone() }, Request::Drain { place }]);
+    assert!(world.groups()[id.0 as usize].may_merge());
+}
+
+#[test]
+fn a_flattening_that_waits_for_an_absent_copy_is_named_and_goes_on_once_that_is_drained() {
+    let mut world = world_with("base");
+    crate::volumes::start(&mut world, 0, "a", 1);
+    run(&mut world, [take("base@gold"), clone("base@gold", "db")]);
+    let id = world.volume(0, crate::volumes::attach("a", false)).groups[0];
+    world.servers[2].up = false;
+    world.run(GRACE_S + 20);
+    run(&mut world, [Request::Flatten { name: "db".into() }]);
+    assert_says(&world.status(0), "is out");
+    let place = Place { kind: PlaceKind::Server, name: "server2".to_owned() };
+    run(&mut world, [Request::Drain { place }]);
+    assert!(world.groups()[id.0 as usize].has_no_old_copy);
+}
+
+#[test]
+fn a_lost_block_names_the_clones_that_may_read_it() {
+    let mut world = world_with("db");
+    run(&mut world, [take("db@a"), clone("db@a", "vm"), take("vm@b"), clone("vm@b", "next")]);
+    let db = world.volume(0, Request::Show { name: "db".into() });
+    world.servers[1].bays[0].losses.push(Loss { group: db.groups[0], volume: db.id, block: 3 });
+    world.run(3);
+    let status = world.status(0);
+    let named = Vec::from_iter(status.lost_blocks.iter().map(|it| it.volume.as_str()));
+    assert_eq!(named, ["db", "next", "vm"]);
+    assert_says(&status, "clones next, vm");
+}
+
 #[test]
 fn a_loss_names_what_is_in_the_trash() {
     let mut world = world_with("db");

@@ -7,7 +7,7 @@ use holdfast_wire::Node;
 use holdfast_wire::control::ToManager;
 
 use crate::server::{latest_start, proposing};
-use crate::world::{World, assert_says};
+use crate::world::{World, assert_notes, assert_says};
 
 /// In these worlds, server `n` stands in rack `n % racks`.
 fn server_of(world: &World, drive: DriveId) -> usize {
@@ -151,4 +151,64 @@ fn a_witness_that_has_been_let_go_stays_excused() {
     propose_witnesses(&mut world, Vec::new());
     let group = world.groups().remove(0);
     assert!(group.standbys.contains(&witness) && group.excused.contains(&witness), "{group:?}");
+}
+
+/// The first group's primary would drop its third copy, and has found no better witnesses than these.
+fn seek_a_witness(world: &mut World, witnesses: Vec<DriveId>) -> GroupRecord {
+    let record = world.groups().remove(0);
+    let (group, config, primary) = (record.id, record.config, record.primary);
+    let counted = record.counted().take(2).collect();
+    let drop = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+    let from = Endpoint::Shard(world.servers[server_of(world, primary)].id);
+    world.script.slow_catch_up = true;
+    world.tell(0, from, ToManager::ProposeUnwitnessed(latest_start(primary), drop));
+    while world.groups()[0].config == config {
+        world.tick();
+    }
+    world.groups().remove(0)
+}
+
+/// With two drives to a server, the others could only be witnesses beside a copy.
+#[test]
+fn a_drained_drive_is_the_witness_if_no_other_server_can_be() {
+    for drives in [1, 2] {
+        let mut world = World::healthy(4, 4, drives);
+        let place = Place { kind: PlaceKind::Server, name: "server3".to_owned() };
+        world.call(0, Request::Drain { place }).unwrap();
+        world.run(120);
+        let before = world.groups().remove(0);
+        let kept = Vec::from_iter(before.counted().take(2).map(|it| server_of(&world, it)));
+        let beside = before.pure_standbys().find(|&it| kept.contains(&server_of(&world, it)));
+        let offered = seek_a_witness(&mut world, Vec::from_iter(beside));
+        assert_eq!(offered.members, before.members);
+        let drained = offered.pure_standbys().find(|&it| server_of(&world, it) == 3).unwrap();
+        let counted = Vec::from_iter(before.counted().take(2));
+        let (group, config, primary) = (offered.id, offered.config, offered.primary);
+        let witnesses = vec![drained];
+        let drop = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+        world.put_group(&offered.after(&drop).unwrap());
+        let dark = server_of(&world, before.members[2].drive);
+        world.servers[dark].up = false;
+        world.run(20);
+        let group = world.groups().remove(0);
+        assert!(group.is_witness(drained) && !group.excused.contains(&drained), "{group:?}");
+
+        (world.servers[dark].up, world.script.slow_catch_up) = (true, false);
+        world.run(30);
+        assert_eq!(world.status(0).drains[0].copies_left, 0);
+    }
+}
+
+#[test]
+fn status_says_beforehand_that_a_witness_would_share_a_server_and_warns_when_one_does() {
+    let notes = World::healthy(4, 4, 2).status(0).notes;
+    assert!(notes.iter().all(|it| !it.contains("witness")), "{notes:?}");
+    let mut world = World::healthy(3, 3, 2);
+    assert_notes(&world.status(0), "no fourth server");
+    let group = world.groups().remove(0);
+    let third = server_of(&world, group.members[2].drive);
+    let beside = group.pure_standbys().find(|&it| server_of(&world, it) != third).unwrap();
+    assert!(seek_a_witness(&mut world, vec![beside]).is_witness(beside));
+    world.run(3);
+    assert_says(&world.status(0), "only two servers");
 }

@@ -147,3 +147,18 @@ fn a_finish_that_has_timed_out_is_shown_as_done() {
     let Ok(Response::Upgrade(status)) = world.call(1, Request::ShowUpgrade) else { panic!() };
     assert_eq!((status.active_release, world.status(1).active_release), (3, 3));
 }
+
+#[test]
+fn a_cancelled_flattening_gives_its_room_back_before_the_upgrade_is_finished() {
+    use crate::snapshots::{clone, run, take};
+    let (mut world, name) = (all_upgraded(), || "vm".to_owned());
+    let is_dropped = |world: &World| world.servers.iter().any(|it| !it.merges.is_empty());
+    world.script.slow_verification = true;
+    run(&mut world, [crate::world::create("db", 1 << 30, 1), take("db@a"), clone("db@a", "vm")]);
+    run(&mut world, [Request::Flatten { name: name() }, Request::CancelFlatten { name: name() }]);
+    assert!(!is_dropped(&world), "the parent has not been read");
+    world.script.slow_verification = false;
+    world.run(10);
+    assert!(is_dropped(&world) && !world.volume(0, Request::Show { name: name() }).merging);
+    assert_eq!(world.status(0).active_release, 2);
+}

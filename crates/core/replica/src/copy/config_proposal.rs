@@ -4,7 +4,7 @@
 //! not matter whether, or how late, the proposal is accepted.
 
 use holdfast_block::{DriveId, Time};
-use holdfast_map::{GroupRecord, Proposal};
+use holdfast_map::{Proposal, Route};
 use holdfast_wire::control::{Stall, ToManager};
 
 use crate::context::{Context, Rare};
@@ -75,7 +75,7 @@ impl ConfigProposal {
         }
         let waited = cx.now() - *self.first.get_or_insert(cx.now());
         self.again_at = cx.now() + cx.repeat_after(cx.timing().heartbeat, waited);
-        if is_unwitnessed(&cx.route.record, &proposal) {
+        if is_unwitnessed(cx.route, &proposal) {
             let request = ToManager::ProposeUnwitnessed(cx.author(), proposal);
             cx.shared.post.for_manager.push(request);
         } else {
@@ -84,13 +84,20 @@ impl ConfigProposal {
     }
 }
 
-/// Whether a failure would leave writes on only two drives, in a cluster that has a fourth. Managers find
+/// Whether a failure would leave writes on only two servers. Managers find
 /// a witness in advance for the place of a drive that they excuse.
-fn is_unwitnessed(record: &GroupRecord, proposal: &Proposal) -> bool {
-    let has_failed = |drive| !proposal.counted.contains(&drive) && !record.excused.contains(&drive);
-    (proposal.counted.len(), proposal.witnesses.len()) == (2, 0)
+fn is_unwitnessed(route: &Route, proposal: &Proposal) -> bool {
+    let record = &route.record;
+    let is_beside =
+        |&drive: &DriveId| route.shares_a_server(drive, proposal.counted.iter().copied());
+    let has_failed = |drive| {
+        ![&proposal.counted, &proposal.witnesses, &record.excused]
+            .iter()
+            .any(|it| it.contains(&drive))
+    };
+    proposal.counted.len() == 2
+        && proposal.witnesses.iter().all(is_beside)
         && record.awaited().any(has_failed)
-        && !record.standbys.is_empty()
 }
 
 fn unchanged(cx: &Context) -> Proposal {

@@ -312,3 +312,37 @@ fn an_excused_standby_comes_after_every_other() {
     round.record(answer(fit));
     assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), Some(vec![fit]));
 }
+
+/// `W` shares its server with the copies, and answers first. It may be the witness already.
+#[test]
+fn a_witness_shares_a_server_with_a_copy_only_if_no_other_standby_will_do() {
+    let apart = DriveId(5);
+    for present in [&[][..], &[W]] {
+        for (is_resting, witness) in [(false, apart), (true, W)] {
+            let mut record = record(&[A, B], present);
+            record.standbys.push(apart);
+            let mut it = Fixture::new(record);
+            it.route.sites.last_mut().unwrap().shard.server = holdfast_map::ServerId(2);
+            let mut round = PrepareRound::start(&mut it.cx(), Question::Prepare(EPOCH));
+            [A, B, W].into_iter().for_each(|drive| round.record(answer(drive)));
+            assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), None);
+            let mut said = answer(apart);
+            said.info.resting = is_resting;
+            round.record(said);
+            assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), Some(vec![witness]));
+        }
+    }
+}
+
+#[test]
+fn a_copy_in_another_rack_than_the_record_says_promises_no_epoch() {
+    for has_moved in [false, true] {
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        if has_moved {
+            it.route.sites[0].rack = it.route.sites[1].rack;
+        }
+        let mut member = crate::copy::member::Member::load(&it.cx());
+        member.handle_prepare(&mut it.cx(), A, EPOCH, 1);
+        assert_eq!(member.promised() == EPOCH, !has_moved);
+    }
+}

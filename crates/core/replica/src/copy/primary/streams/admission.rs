@@ -61,7 +61,7 @@ impl Stream {
     }
 
     /// Whether the first in the queue is a copy of a clone's parents that must not be written. The
-    /// stream goes on, so that a flattening which has been called off holds up no guest.
+    /// stream goes on, so that a flattening which must wait, or has been called off, holds up no guest.
     pub(super) fn has_void_copy(&self, cx: &Context, fences: &Fences) -> bool {
         let write = &self.queue[0];
         let is_permitted = || {
@@ -70,7 +70,9 @@ impl Stream {
             self.scope.underlay_shape >= Some(least_shape) && least_shape >= self.scope.copies_since
         };
         write.parent_relation == ParentRelation::CopyUp
-            && !(self.copy_ups.proven.contains_key(&write.number) && is_permitted())
+            && !(self.copy_ups.proven.contains_key(&write.number)
+                && is_permitted()
+                && cx.route.record.may_flatten())
     }
 
     /// Closes the stream if it may not. An honest lane opens another, with its newest permit.

@@ -50,7 +50,6 @@ class Cluster:
     def __init__(self, folder, options, sync_methods, drive_kind, boots=False):
         self.folder = Path(folder) / "cluster"
         self.has_real_drives = drive_kind != "sim"
-        self.cut_while_writing = set()  # The servers, since all groups last served.
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
         self.sync_methods, self._editing, self.wants_health = sync_methods, threading.Lock(), False
         self.environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
@@ -165,11 +164,7 @@ class Cluster:
             result = self.run("local", "power-cut", *what, "--seed", seed)
             if result.returncode:
                 raise Stuck(f"the cut of {what} failed: {result.stderr.strip()}")
-            reports = [line.strip().rpartition(": ") for line in result.stderr.splitlines()]
-            writing = {drive for drive, _, counts in reports if set(counts) & set("123456789")}
-            self.cut_while_writing |= {it for it in self.named("server") if writing & set(map(str, self.drives(it)))}
             return
-        self.cut_while_writing |= set(self.named("server"))  # Real drives do not say.
         in_rack = [name for name, process in self.layout.items() if process["rack"] == what[-1]]
         self.kill(*{"--all": self.layout, "--servers": self.named("server"), "--rack": in_rack}.get(what[0], what))
 
@@ -190,7 +185,6 @@ class Cluster:
 
     def wait_healthy(self):
         self.must("wait", "healthy", "--timeout", f"{PATIENCE}s")
-        self.cut_while_writing.clear()
 
     def copy(self, source, target):
         self.note(f"copy {source} to {target}")

@@ -448,12 +448,12 @@ def last_journal_block(drive):
 
 
 def rot_the_last_saved_write(w, in_the_journal=False):
-    """Power goes before any journal says that a write is durable, and it rots on two copies. Returns the third."""
+    """Power goes as soon as a write is saved, and it rots on two copies. Returns the third."""
     cluster, group = w.cluster, ColdGroup(w)
     intact, *damaged = group.copies
     time.sleep(2)
     pids, write = cluster.pids(), request("write", 0, BLOCK, fua=True)
-    with frozen(w, *cluster.named("manager")), slowed(w, group.copies, 100_000):  # So that no trailer follows.
+    with frozen(w, *cluster.named("manager")), slowed(w, group.copies, 100_000):  # So that no later frame follows.
         time.sleep(0.2)
         w.complete("cold", [write])
         for server in group.copies:
@@ -471,7 +471,7 @@ def rot_the_last_saved_write(w, in_the_journal=False):
 
 @story_alone(**ColdGroup.OPTIONS)
 def last_write_rots_on_two(w):
-    """The two damaged copies take a saved write for a torn one. The third starts first, and has it."""
+    """The last saved write is damaged on two copies. The third starts first, and has it."""
     group, intact = rot_the_last_saved_write(w)
     w.spawn(w.cluster.start, intact)
     time.sleep(5)

@@ -170,36 +170,13 @@ class World:
 
     def expect_service(self, when):
         probe = self.probe("write", "flush", "read")
-        given_up = set()
-
-        def all_serve():
-            status = self.cluster.json("status")
-            for drive in self.awaited_for_doubts(status):
-                given_up.add(drive)
-                self.cluster.run("drain", "--drive", drive)
-            return not status["groups"]["not_serving"]
 
         def is_served():
             probe.join(5)
-            if probe.is_alive():
-                all_serve()
             return not probe.is_alive()
 
         wait_until(is_served, f"guests to be served {when}")
-        wait_until(all_serve, f"all groups {when}")
-        self.cluster.cut_while_writing.clear()
-        for drive in given_up:  # The story may yet bring it back.
-            self.reached["drives given up for a doubt"] += 1
-            self.cluster.must("drain", "--drive", drive, "--cancel")
-
-    def awaited_for_doubts(self, status):
-        """The drives of stopped servers that groups wait for, because a cut has torn a write on all their others (L3)."""
-        remedies = " ".join(it["remedy"] for it in status["problems"] if "torn or damaged" in it["what"])
-        named = re.findall(r"(d[0-9a-f]+) \((\w+):", remedies)
-        pids = self.cluster.pids()
-        stopped = {server for server in self.cluster.named("server") if not pids.get(server)}
-        racks = {self.cluster.layout[server]["rack"] for server in stopped | self.cluster.cut_while_writing}
-        return [drive for drive, server in named if server in stopped and len(racks) >= 3]
+        wait_until(lambda: not self.cluster.json("status")["groups"]["not_serving"], f"all groups {when}")
 
     def check_memory(self):
         for name, peak in self.cluster.peak_memory().items():

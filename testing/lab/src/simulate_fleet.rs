@@ -90,7 +90,6 @@ fn cut_power(fleet: Fleet, tell: &mut dyn FnMut(&Costs), json: bool) -> Result<(
             "fleet": fleet,
             "groups": report.groups,
             "lost_from_caches": report.lost_from_caches,
-            "groups_in_doubt": report.groups_in_doubt,
             "restart_s": report.restart.as_secs_f64(),
             "staggered_cut": report.staggered_cut,
             "verdict": report.verdict,

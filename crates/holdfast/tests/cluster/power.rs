@@ -117,35 +117,13 @@ fn everything_loses_power_and_the_fastest_server_stays_off() -> Result<()> {
             process.drives.iter().try_for_each(|drive| set_faults(drive, Faults::slow(delay)))?;
         }
         load.wait_for_service()?;
-        let writers = cluster.cut_everything_and_list_writers(round)?;
+        cluster.cut_everything(round)?;
         load.reboot()?;
         cluster.drive_paths()?.iter().try_for_each(|drive| set_faults(drive, Faults::default()))?;
         cluster.start(&cluster.names(|process| process.name != fastest)?)?;
-        if writers.iter().filter(|&it| *it != fastest).count() == 2 {
-            give_up_if_in_doubt(&cluster, &format!("--server {fastest}"))?;
-        }
         load.wait_for_service()?;
         cluster.start(&[fastest])?;
         cluster.wait_healthy()?;
     }
     load.conclude(cluster).map(drop)
-}
-
-/// A cut can tear a group's last write on both other drives. It then waits for the dark place, or for a drain.
-pub fn give_up_if_in_doubt(cluster: &Cluster, place: &str) -> Result<()> {
-    let mut is_drained = false;
-    eventually("every group to serve", || {
-        let status = cluster.status()?;
-        if status.problems.iter().any(|it| it.what.contains("torn or damaged")) {
-            cluster.run(&format!("drain {place}"))?;
-            is_drained = true;
-        }
-        let status = json(cluster, "status")?;
-        Ok((status["map_current"] == true && status["groups"]["not_serving"] == 0).then_some(()))
-    })?;
-    if is_drained {
-        eprintln!("{place} was given up for a write in doubt");
-        cluster.run(&format!("drain {place} --cancel"))?;
-    }
-    Ok(())
 }

@@ -15,7 +15,6 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use crate::map_rebuild::rebuild;
-use crate::power::give_up_if_in_doubt;
 use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, open, refused, save, spec};
 
 /// `manifest.json`, which testing/golden/README.md describes.
@@ -222,15 +221,9 @@ impl Release {
         ensure!(repaired == 0, "{repaired} blocks needed repair");
 
         // The server that was away must now answer for its share, since another rack stays dark.
-        let writers = self.cluster.cut_everything_and_list_writers(9)?;
+        self.cluster.cut_everything(9)?;
         let is_lit = |it: &Process| it.role != Role::Server || !it.is_in_rack(2);
         self.cluster.start(&self.cluster.names(is_lit)?)?;
-        let processes = self.cluster.processes()?;
-        let wrote =
-            |rack| processes.iter().any(|it| it.is_in_rack(rack) && writers.contains(&it.name));
-        if wrote(1) && wrote(3) {
-            give_up_if_in_doubt(&self.cluster, "--rack rack2")?;
-        }
         self.await_service()?;
         ensure!(self.read_everything()? == found, "a block has changed since it was read");
 

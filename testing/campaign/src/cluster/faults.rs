@@ -102,23 +102,12 @@ impl Cluster {
 
     /// `holdfast local power-cut --all`. The hypervisor goes too, so its guests must be rebooted.
     pub fn cut_everything(&mut self, seed: u64) -> Result<()> {
-        self.cut_everything_and_list_writers(seed).map(drop)
-    }
-
-    /// Returns the servers that had a write in some drive's cache.
-    pub fn cut_everything_and_list_writers(&mut self, seed: u64) -> Result<Vec<String>> {
         let victims = self.victims(&self.names(|_| true)?)?;
         let cut =
             shell::attempt(&mut self.command(&format!("local power-cut --all --seed {seed}")))?;
         anyhow::ensure!(cut.code == Some(0), "the cut failed: {}", cut.stderr);
-        let was_idle = |drive: &std::path::PathBuf| {
-            let idle = holdfast_drive::sim::CutReport::default();
-            cut.stderr.contains(&format!("{}: {idle}", drive.display()))
-        };
-        let writers = victims.iter().filter(|it| !it.drives.iter().all(was_idle));
-        let writers = writers.map(|it| it.name.clone()).collect();
         self.note_stopped(victims);
-        Ok(writers)
+        Ok(())
     }
 
     /// Starts those that are stopped, and wakes those that are frozen.

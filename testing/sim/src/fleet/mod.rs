@@ -5,7 +5,6 @@
 //! So a run counts messages and shows how long the protocol waits, but says nothing of CPU.
 
 mod costs;
-mod doubts;
 mod etcd;
 mod guests;
 mod limps;
@@ -60,8 +59,6 @@ pub struct FleetReport {
     pub groups: usize,
     /// Writes that drives' caches dropped or tore in the cuts.
     pub lost_from_caches: u64,
-    /// Those that waited for a dead drive, because a write was torn on all their others.
-    pub groups_in_doubt: usize,
     /// From the power's return until every guest has had a flush answered.
     pub restart: Duration,
     /// The longest wait of any guest after a rack's cut.
@@ -75,7 +72,6 @@ struct Story<'a> {
     world: World,
     groups_of: BTreeMap<VolumeId, Vec<GroupId>>,
     lost_from_caches: u64,
-    groups_in_doubt: BTreeSet<GroupId>,
     tell: &'a mut dyn FnMut(&Costs),
 }
 
@@ -113,14 +109,7 @@ impl Fleet {
 impl<'a> Story<'a> {
     fn begin(fleet: Fleet, tell: &'a mut dyn FnMut(&Costs)) -> Result<Self, String> {
         let (world, groups_of) = (World::new(&fleet), BTreeMap::new());
-        let mut story = Self {
-            fleet,
-            world,
-            groups_of,
-            groups_in_doubt: BTreeSet::new(),
-            lost_from_caches: 0,
-            tell,
-        };
+        let mut story = Self { fleet, world, groups_of, lost_from_caches: 0, tell };
         story.stretch("first start", |story| {
             story.power_on();
             story.until_status("the groups are founded", |status| status.balanced)
@@ -175,16 +164,7 @@ impl<'a> Story<'a> {
         let staggered_cut = self.staggered_cut()?;
         let (groups, verdict) = (self.status().groups.total, self.verdict()?);
         let (lost_from_caches, rack_cut_wait) = (self.lost_from_caches, stall);
-        let groups_in_doubt = self.groups_in_doubt.len();
-        Ok(FleetReport {
-            groups,
-            groups_in_doubt,
-            lost_from_caches,
-            rack_cut_wait,
-            restart,
-            staggered_cut,
-            verdict,
-        })
+        Ok(FleetReport { groups, lost_from_caches, rack_cut_wait, restart, staggered_cut, verdict })
     }
 
     fn verdict(&mut self) -> Result<Verdict, String> {

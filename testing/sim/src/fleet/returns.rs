@@ -1,7 +1,7 @@
 //! Power cuts from which part of the site does not return.
 //!
 //! Invariant: no operator says anything, and yet every volume is served and reads back all that it
-//! saved, unless one of its groups has lost two copies, or [doubts its last writes](super::doubts).
+//! saved, unless one of its groups has lost two copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

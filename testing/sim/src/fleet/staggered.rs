@@ -133,9 +133,6 @@ impl Story<'_> {
         };
         let end = returned + RESTART_BUDGET;
         self.until_by(end, "guests whose groups need not wait are served", |story| {
-            if story.world.now - returned > RESTART_BUDGET / 3 {
-                story.give_up_doubted_tails();
-            }
             all_are(story, &|guest| guest.flushed > returned)
         })?;
         let restart = self.world.now - returned;

@@ -43,8 +43,6 @@ pub struct Process {
     pub rack: Option<usize>,
     pub guests: Vec<Guest>,
     pub drive: Option<Box<SimDrive>>,
-    /// Its last cut harmed a write.
-    pub is_torn: bool,
     pub inbox: Vec<Input>,
     pub is_ready: bool,
     pub wake_at: Option<Time>,
@@ -144,7 +142,6 @@ impl World {
         self.processes.push(Process {
             core: None,
             rack,
-            is_torn: false,
             guests: Vec::new(),
             name,
             starts: 0,
@@ -228,7 +225,6 @@ impl World {
         process.inbox.clear();
         let Some(drive) = &mut process.drive else { return 0 };
         let report = drive.power_cut();
-        process.is_torn = report.dropped + report.torn + report.unreadable > 0;
         report.dropped + report.torn
     }
 

@@ -1,8 +1,7 @@
-//! Groups whose last writes look torn on every drive that answers.
+//! Groups whose last writes are damaged, and their seals too.
 //!
-//! Invariant: such a group may wait only for drives that are really gone, and only if each of the others
-//! that the write waited for has really lost some part of a write. The simulated drives say so, and the
-//! group is not asked.
+//! Invariant: such a group may wait only for drives that are really gone, and only if another that the write
+//! waited for has really been harmed. A cut is no cause. The nemesis says so, and the group is not asked.
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{Place, PlaceKind, Request, TrustSurvivors};
@@ -40,7 +39,7 @@ impl World<'_> {
         self.run_for(millis(100))
     }
 
-    /// Whether a last write can have waited for `missing`, and have been torn on all the rest that answer.
+    /// Whether a last write can have waited for `missing`, and have been harmed on another that answers.
     ///
     /// The record can change after that write. A witness or a successor that it names only then was never
     /// sent the write, so its sound journal shows nothing.
@@ -61,7 +60,7 @@ impl World<'_> {
         })
     }
 
-    /// Whether its last writes are damaged on one drive, and were really torn on the others.
+    /// Whether its last writes are damaged on some drive that was really harmed.
     pub(super) fn doubts_beside_damage(&mut self, group: GroupId) -> bool {
         let (record, mut reports) = (self.auditor.record(group).clone(), self.drive_reports());
         reports.retain(|(_, it)| it.drive.is_some_and(|drive| record.awaits(drive)));
@@ -297,6 +296,18 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_that_has_lost_the_last_write_does_not_settle_anothers_doubt() {
+        keeps_the_promises(|world, [a, b, c]| {
+            harm_the_last_write(
+                world,
+                [(a, Harm::LostWithoutTrace), (b, Harm::RotWithSeals)],
+                &[c],
+            )?;
+            await_return_of(world, &[c])
+        });
+    }
+
+    #[test]
     fn a_doubt_outlasts_further_cuts() {
         keeps_the_promises(|world, [a, b, c]| {
             rot_the_last_write(world, [a, b], &[c])?;
@@ -354,8 +365,8 @@ mod tests {
         Ok(())
     }
 
-    /// The site loses power as soon as the record names a witness in the place of `c`. Returns that witness.
-    fn doubt_beside_a_new_witness(world: &mut World, cast: [usize; 3]) -> Result<usize, Failure> {
+    /// The site loses power as soon as the record names a witness in the place of `c`.
+    fn doubt_beside_a_new_witness(world: &mut World, cast: [usize; 3]) -> Result<(), Failure> {
         let [a, b, c] = cast;
         rot_a_write(world, [a, b], |world| {
             save_on_two(world, cast)?;
@@ -366,24 +377,21 @@ mod tests {
         })?;
         world.run_for(millis(20_000))?;
         assert!(world.group_in_doubt().is_some());
-        Ok(world.slot_of(world.first_group().witnesses[0].drive))
+        Ok(())
     }
 
-    /// What the check says if only these slots have had a write cut short, and no drive is harmed.
-    fn check_with_torn(world: &mut World, torn: &[usize]) -> Result<(), Failure> {
+    /// What the check says if no drive is harmed.
+    fn check_without_harm(world: &mut World) -> Result<(), Failure> {
         let real = std::mem::take(&mut world.excuses);
-        world.excuses.torn.extend(torn);
         let verdict = world.give_up_doubted_tails();
         world.excuses = real;
         verdict
     }
 
     #[test]
-    fn a_witness_that_was_named_after_the_doubted_write_need_not_be_torn() {
+    fn a_witness_that_was_named_after_the_doubted_write_settles_nothing() {
         keeps_the_promises_in([1, 3, 7, 9], |world, cast @ [.., c]| {
-            let witness = doubt_beside_a_new_witness(world, cast)?;
-            // The cut may have caught it saving its route.
-            world.excuses.torn.remove(&witness);
+            doubt_beside_a_new_witness(world, cast)?;
             world.quiesce()?;
             assert!(world.excuses.used.contains_key(&Excuse::TailInDoubt));
             world.restore_power(c);
@@ -392,13 +400,11 @@ mod tests {
     }
 
     #[test]
-    fn a_doubt_has_no_cause_if_a_copy_that_the_write_waited_for_is_sound() {
-        keeps_the_promises_in([1, 3], |world, cast @ [a, b, c]| {
-            let witness = doubt_beside_a_new_witness(world, cast)?;
-            for torn in [[a, witness], [b, witness]] {
-                let failure = check_with_torn(world, &torn).unwrap_err();
-                assert_eq!(failure.kind, "a group doubts its last writes without cause");
-            }
+    fn a_cut_is_no_cause_for_a_doubt() {
+        keeps_the_promises_in([1, 3], |world, cast @ [.., c]| {
+            doubt_beside_a_new_witness(world, cast)?;
+            let failure = check_without_harm(world).unwrap_err();
+            assert_eq!(failure.kind, "a group doubts its last writes without cause");
             world.restore_power(c);
             Ok(())
         });

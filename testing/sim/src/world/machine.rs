@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use holdfast_drive::Operation;
 use holdfast_drive::sim::{Counters, Image, Sector, SimConfig, SimDrive};
 use holdfast_host::SimulatedHost;
 use holdfast_map::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
@@ -168,10 +167,7 @@ impl World<'_> {
         for pid in self.machines[id].pids.clone() {
             self.stop_process(pid);
             for slot in self.processes[pid].slots.clone() {
-                let cut = self.slots[slot].drive.power_cut();
-                self.excuses
-                    .torn
-                    .extend((cut.dropped + cut.torn + cut.unreadable > 0).then_some(slot));
+                self.slots[slot].drive.power_cut();
             }
         }
         if self.machines[id].role == Role::Gateway {
@@ -198,11 +194,7 @@ impl World<'_> {
                 self.close_links(pid);
                 self.stop_process(pid);
                 for slot in self.processes[pid].slots.clone() {
-                    let drive = &mut self.slots[slot].drive;
-                    let is_writing =
-                        drive.in_flight().any(|it| matches!(it, Operation::Write { .. }));
-                    self.excuses.torn.extend(is_writing.then_some(slot));
-                    drive.kill();
+                    self.slots[slot].drive.kill();
                 }
             }
             self.machines[id].memory.revive();

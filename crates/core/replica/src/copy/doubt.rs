@@ -1,7 +1,8 @@
-//! Writes that a drive dropped as torn when it started. They may instead have been saved, and have rotted.
+//! Writes that a drive dropped when it started, with no seal to say whether they were torn or have rotted.
 //!
-//! Invariant: a group goes on without such a write only if a drive that it waited for shows that it was
-//! never saved, if its gateway was never told that it was, or if no drive is left that could have it.
+//! Invariant: a group goes on without such a write only if drives that it waited for show that it was never
+//! saved, if its gateway was never told that it was, or on an operator's word. Before release 3, when any cut
+//! could leave doubts, it also does so if no drive is left that could have it.
 
 use holdfast_block::{DriveId, Epoch, Version, VolumeId};
 use holdfast_map::{Claim, GroupRecord};
@@ -88,6 +89,9 @@ pub fn resolve(
     };
     match answers.iter().filter(has_more).max_by_key(|(_, said)| said.head) {
         Some(&(longer, said)) => await_missing(record, answers, said.head).map(|()| Some(longer)),
+        None if may_have_rotted_everywhere(record, answers, after(chosen, 1)) => {
+            Err(Stall::NewestIsDamaged { intact: latest })
+        }
         None => await_missing(record, answers, chosen).map(|()| second),
     }
 }
@@ -116,20 +120,42 @@ fn await_missing(record: &GroupRecord, answers: &Answers, last: Version) -> Resu
     }
 }
 
-/// Whether some drive that it waited for may have dropped it, and none shows that it never had it.
+/// Whether some drive that it waited for may have dropped it, and too few show that they never had it.
 fn may_be_saved(record: &GroupRecord, answers: &Answers, write: Version) -> bool {
-    let lacking = || {
-        answers.iter().filter(|&&(drive, said)| {
-            said.head < write && awaited_for(record, write).any(|it| it == drive)
-        })
-    };
+    let (doubting, denying) = lacking(record, answers, write);
+    match denying[..] {
+        [] => !doubting.is_empty(),
+        // One drive may have lost it without a trace.
+        [only] => !only.unbroken && doubting.iter().any(|it| *it.seals && !it.outdated),
+        _ => false,
+    }
+}
+
+/// Whether it may have rotted with its seal on every drive. One drive's damage never shows that.
+fn may_have_rotted_everywhere(record: &GroupRecord, answers: &Answers, write: Version) -> bool {
+    let (doubting, denying) = lacking(record, answers, write);
+    denying.is_empty()
+        && doubting.iter().filter(|it| *it.seals).count() > 1
+        && awaited_for(record, write).all(|drive| answers.iter().any(|it| it.0 == drive))
+}
+
+/// The drives that it waited for and that lack it: those that doubt it, and the rest but for known old images.
+fn lacking<'a>(
+    record: &GroupRecord,
+    answers: &Answers<'a>,
+    write: Version,
+) -> (Vec<&'a ReplicaInfo>, Vec<&'a ReplicaInfo>) {
     let doubts = |said: &ReplicaInfo| said.doubted_through >= write;
     let is_old = |drive, said: &ReplicaInfo| {
         said.outdated
             || (votes(record, drive, said) && answers.iter().any(|(_, it)| proves_old(it, said)))
     };
-    lacking().any(|(_, said)| doubts(said))
-        && lacking().all(|&(drive, said)| doubts(said) || is_old(drive, said))
+    let lacking = answers.iter().filter(|&&(drive, said)| {
+        said.head < write
+            && awaited_for(record, write).any(|it| it == drive)
+            && (doubts(said) || !is_old(drive, said))
+    });
+    lacking.map(|it| it.1).partition(|said| doubts(said))
 }
 
 /// Its last operation, or the start of its last epoch if it has none of that.

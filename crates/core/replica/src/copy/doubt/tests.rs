@@ -107,3 +107,23 @@ fn a_damaged_history_is_not_cut_back_to_copies_that_doubt_the_rest() {
         assert_eq!(goes_back, [dropped == 0; 3]);
     }
 }
+
+fn sealing(said: ReplicaInfo) -> ReplicaInfo {
+    ReplicaInfo { seals: true.into(), ..said }
+}
+
+#[test]
+fn it_takes_two_drives_to_settle_the_doubt_of_a_damaged_seal() {
+    let (record, rotten, lacking) = (record(&[A, B, C], &[]), sealing(copy(5, 1)), copy(5, 0));
+    let all = [(A, &rotten), (B, &lacking), (C, &lacking)];
+    assert_eq!(judge(&record, &all[..2]), awaits(C));
+    assert_eq!(judge(&record, &all), Verdict::Proceed { authority: A });
+}
+
+#[test]
+fn a_write_that_may_have_rotted_with_its_seal_on_every_drive_stalls_the_group() {
+    let (record, rotten, sound) = (record(&[A, B, C], &[]), sealing(copy(5, 1)), copy(5, 0));
+    let with_third = |third| judge(&record, &[(A, &rotten), (B, &rotten), (C, third)]);
+    assert_eq!(with_third(&rotten), Verdict::Stalled(Stall::NewestIsDamaged { intact: A }));
+    assert_eq!(with_third(&sound), Verdict::Proceed { authority: A });
+}

@@ -84,21 +84,16 @@ impl World<'_> {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_checker::{BLOCK, Extent};
     use holdfast_drive::sim::{Faults, Image};
     use holdfast_drive::{Drive, SyncMethod};
-    use holdfast_store::SEAL_ADDRESSES;
     use holdfast_wire::control::DriveReport;
 
     use super::*;
-    use crate::opened::Opened;
     use crate::scenario::Scenario;
+    use crate::story::last_writes::*;
     use crate::story::witnesses::Plot;
     use crate::world::Role;
     use crate::{Excuse, Profile};
-
-    /// Its journal block turns to zeros, in a ring so long that it is still on its first lap.
-    const ZEROS_SEED: u64 = 5;
 
     fn keeps_the_promises(plot: Plot<'static>) {
         keeps_the_promises_in(0..4, plot);
@@ -129,11 +124,6 @@ mod tests {
         harm_the_last_write(world, rotten.map(|slot| (slot, Harm::RotWithSeals)), late)
     }
 
-    fn await_the_answer(world: &mut World) -> Result<(), Failure> {
-        assert!(world.run_until(millis(20_000), |it| it.guests().all(|it| it.is_idle()))?);
-        Ok(())
-    }
-
     fn cut_only_the_servers(world: &mut World, late: usize) {
         world.machines_of(Role::Server).into_iter().for_each(|id| world.cut_for(id, millis(1)));
         world.cut_power(late);
@@ -146,61 +136,6 @@ mod tests {
         cut: impl FnOnce(&mut World) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         harm_a_write(world, rotten.map(|slot| (slot, Harm::RotWithSeals)), cut)
-    }
-
-    fn harm_the_last_write<const N: usize>(
-        world: &mut World,
-        harms: [(usize, Harm); N],
-        late: &[usize],
-    ) -> Result<(), Failure> {
-        harm_a_write(world, harms, |world| {
-            await_the_answer(world)?;
-            world.cut_site(late);
-            Ok(())
-        })
-    }
-
-    #[derive(Clone, Copy)]
-    enum Harm {
-        Rot,
-        RotWithSeals,
-        LostWithoutTrace,
-    }
-
-    fn harm_a_write<const N: usize>(
-        world: &mut World,
-        harms: [(usize, Harm); N],
-        cut: impl FnOnce(&mut World) -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
-        world.quiesce()?;
-        world.run_for(millis(3000))?;
-        let before = harms.map(|(slot, _)| world.slots[slot].drive.image().clone());
-        let offset = world.disks[0].workload.regions().next().unwrap().offset;
-        let extent = Extent { offset, length: BLOCK };
-        world.dictate(0, &[holdfast_checker::Request::Write { extent, fua: true }]);
-        cut(world)?;
-        for ((slot, harm), before) in harms.into_iter().zip(before) {
-            let store = Opened::new(&world.slots[slot].drive).unwrap().store;
-            world.list_as_harmed(slot, store.identity().drive);
-            let mut image = world.slots[slot].drive.image().clone();
-            let rot = [if world.scenario.seed == ZEROS_SEED { 0 } else { 0xa5 }; BLOCK as usize];
-            let part = match world.scenario.seed % 2 {
-                0 => &store.layout().data,
-                _ => &store.layout().journal,
-            };
-            for block in world.blocks_written_since(slot, &before) {
-                match harm {
-                    Harm::LostWithoutTrace => image.set_block(block, before.block(block)),
-                    Harm::RotWithSeals if SEAL_ADDRESSES.contains(&block) => {
-                        image.set_block(block, &rot)
-                    }
-                    _ if part.contains(&block) => image.set_block(block, &rot),
-                    _ => {}
-                }
-            }
-            world.slots[slot].drive.restore(image);
-        }
-        Ok(())
     }
 
     fn await_return_of(world: &mut World, late: &[usize]) -> Result<(), Failure> {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Drives, Role, Spec, eventually};
+use holdfast_campaign::{Cluster, Drives, Role, Spec};
 use holdfast_drive::sim::{Faults, counters, set_faults};
 use holdfast_verify::Activity;
 
-use crate::support::{json, loaded, spec, spec_with};
+use crate::support::{loaded, spec, spec_with};
 
 const ROUNDS: u64 = 6;
 

@@ -1,4 +1,4 @@
-//! A design that is not built: telling a rotten last write from a torn one (journal/sealing-the-last-write.md).
+//! Telling a rotten last write from a torn one (journal/sealing-the-last-write.md).
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.
 //!

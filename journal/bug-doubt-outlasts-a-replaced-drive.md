@@ -1,6 +1,6 @@
 # A doubt outlasts a replaced drive, and the simulator blamed the doubt
 
-About one fresh seed in 15,000 said that "a group doubts its last writes without cause". Seed 40000000056 at `86f7e3c9` showed a mistake in that check, which is fixed, and a stall in the managers, which is not.
+About one fresh seed in 15,000 said that "a group doubts its last writes without cause". Seed 40000000056 at `86f7e3c9` showed a mistake in that check, and a stall in the managers. Both are fixed.
 
 | Time | What happened |
 |--:|---|
@@ -20,9 +20,12 @@ This replaces the exception for successors. It is stricter in that the missing d
 `a_witness_that_was_named_after_the_doubted_write_need_not_be_torn` fails with the old check. `a_doubt_has_no_cause_if_a_copy_that_the_write_waited_for_is_sound` shows that the new one can fail.
 Seed 5030900029 of `succession` also fails with the old check and passes with the new. It was not traced. `simulate-fleet` has its own version, which still goes by the present record.
 
-## What is left
+## The stall
 
 The promises say that replacing the missing drive ends the wait. Managers believe that a slot has changed only after 4 s, in which a twin server would show itself. And `has_new_drive_in_its_slot` takes a drive for new only
 until its second start. So if the server restarts before the managers have acted, the replacement never ends the wait. Nothing is lost, and the drain that `status` advises ends it.
 
-`known_bug_a_new_drive_that_restarts_at_once_ends_no_wait` shows this. Without the condition on starts, the wait ends both there and in the seed. That is no fix, since the condition tells a formatted drive from a neighbour that took a late one's name.
+`so_does_a_new_drive_that_restarts_at_once` showed this, as an expected failure. Without the condition on starts, the wait ends both there and in the seed. That is no fix, since the condition tells a formatted drive from a neighbour that took a late one's name.
+
+A drive's record now lists the drives that were recorded in its slot when it first enrolled, with their counts of starts. It has replaced those for as long as they do not start again.
+A flag for a drive that has never changed its slot would not do: a late drive may have had that name for one boot. The field is release 3's, so until `upgrade finish`, and after a rebuild of the map, the drain is still needed.

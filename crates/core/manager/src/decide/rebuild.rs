@@ -174,7 +174,10 @@ fn has_new_drive_in_its_slot(view: View, drive: DriveId) -> bool {
     let other = view.bay(drive).and_then(|bay| bay.drive);
     let other = other.filter(|&it| it != drive && view.is_up(it));
     other.and_then(|it| view.map.drives.get(&it)).is_some_and(|record| {
-        record.starts == 1 && view.bays(record.shard.server).all(|bay| bay.drive.is_some())
+        let starts = view.map.drives.get(&drive).map_or(0, |it| it.starts);
+        // Release 2's records do not say which drive one has replaced.
+        let is_new = record.replaces.contains(&(drive, starts)) || record.starts == 1;
+        is_new && view.bays(record.shard.server).all(|bay| bay.drive.is_some())
     })
 }
 

@@ -28,7 +28,14 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
         return Step::Done(FromManager::NotEnrolled { nonce: enrolment.nonce, why });
     }
     let known = map.drives.get(&enrolment.drive);
-    let record = DriveRecord::enrolling(shard, enrolment, known, map.active_release());
+    let mut record = DriveRecord::enrolling(shard, enrolment, known, map.active_release());
+    if known.is_none() && map.active_release() >= holdfast_format::Release::THREE {
+        let in_slot = map
+            .drives
+            .iter()
+            .filter(|(_, it)| it.shard.server == shard.server && it.slot == record.slot);
+        record.replaces = Vec::from_iter(in_slot.map(|(&id, it)| (id, it.starts))).into();
+    }
     // Only a new start may move the drive, so a late message cannot move it back.
     let Some(known) = known.filter(|known| known.starts >= record.starts) else {
         let mut neighbours = readdress_neighbours(map, shard, enrolment);

@@ -130,6 +130,8 @@ pub struct DriveRecord {
     /// That of its last start.
     pub medium: Since<2, Option<Medium>>,
     pub starter: Since<3, Starter>,
+    /// The drives that were recorded in its slot at its first start, with their counts of starts then.
+    pub replaces: Since<3, Vec<(DriveId, u64)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,6 +219,10 @@ impl DriveRecord {
             starts: enrolment.starts,
             medium: Some(enrolment.medium).into(),
             starter: if active >= Release::THREE { enrolment.starter } else { Since::default() },
+            replaces: known
+                .filter(|_| active >= Release::THREE)
+                .map(|it| it.replaces.clone())
+                .unwrap_or_default(),
         }
     }
 
@@ -234,6 +240,7 @@ impl DriveRecord {
             starts: 0,
             medium: None.into(),
             starter: Since::default(),
+            replaces: Since::default(),
         }
     }
 

@@ -140,3 +140,19 @@ fn a_backup_is_overdue_after_two_periods_until_one_is_noted() {
         assert_eq!(world.status(0).overdue_backups, overdue);
     }
 }
+
+#[test]
+fn the_volumes_of_one_project_do_not_wait_for_each_others_snapshots() {
+    let mut world = World::healthy(3, 3, 1);
+    pass(&mut world, 0..1, 0);
+    for name in (0..100).map(|it| format!("v{it}")) {
+        world.volume(0, crate::world::create(&name, 1 << 30, 1));
+        let settings = VolumeSettings { snapshot_schedule: every(60, 2), ..Default::default() };
+        world.volume(0, Request::Set { name, settings });
+    }
+    world.run(31);
+    pass(&mut world, 600..604, 0);
+    let all = world.call(0, Request::ListAllSnapshots(Default::default()));
+    let Ok(Response::Snapshots(all)) = all else { panic!("{all:?}") };
+    assert_eq!(all.iter().filter(|it| it.unix_time >= START + 600).count(), 100);
+}

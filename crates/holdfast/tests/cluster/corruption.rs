@@ -274,12 +274,20 @@ fn a_lost_block_of_a_parent_does_not_keep_a_flattening_from_ending() -> Result<(
 
 #[test]
 fn a_flattening_waits_for_the_drive_that_has_a_block_and_can_be_called_off() -> Result<()> {
-    let mut scene = Scene::new()?;
+    const LOST: usize = 5 * MIB;
+    // Without a fourth drive as the witness, it would wait before it had met that block.
+    let mut scene = Scene::on(Cluster::up(Spec { racks: 4, ..files() })?)?;
     scene.cluster.run("snapshot create precious@gold")?;
     scene.cluster.run("volume clone precious@gold vm")?;
     let mut vm = open(&scene.cluster, "vm")?;
-    scene.cluster.kill(&["server3"])?;
-    (0..2).try_for_each(|drive| scene.corrupt(drive, &[5 * MIB]))?;
+    let mut away = 0;
+    while !scene.holds(away, LOST)? {
+        away += 1;
+    }
+    let name = format!("server{}", away + 1);
+    scene.cluster.kill(&[&name])?;
+    let corrupted = (away + 1..4).map(|drive| scene.corrupt_if_held(drive, &[LOST]));
+    assert_eq!(corrupted.sum::<Result<usize>>()?, 2);
     std::thread::scope(|scope| {
         let mut flatten = scene.cluster.command("volume flatten vm");
         let waiting = scope.spawn(move || refused(&mut flatten, "called off"));
@@ -293,7 +301,7 @@ fn a_flattening_waits_for_the_drive_that_has_a_block_and_can_be_called_off() -> 
     scene.data[..BLOCK].fill(7);
     save(&mut vm, &scene.data[..BLOCK])?;
 
-    scene.cluster.start(&["server3"])?;
+    scene.cluster.start(&[&name])?;
     scene.cluster.run("volume flatten vm")?;
     scene.cluster.run("volume delete precious --with-snapshots --force --purge")?;
     expect_at(&mut vm, 0, &scene.data)?;

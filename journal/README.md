@@ -180,6 +180,7 @@ Those commands are now in `holdfast-lab`.
 - [Sealing the last write](sealing-the-last-write.md)
 - [The managers know that a volume is being filled](unfinished-volumes.md)
 - [An earlier start has no voice](an-earlier-start-has-no-voice.md)
+- [Tests that changed with the fixes for copies](changed-tests-copies.md)
 
 ## Bugs
 
@@ -194,6 +195,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [`accept-loss` did not name what was in the trash](bug-accept-loss-omits-the-trash.md)
 - [`adopt --newest` wrote beneath a running server](bug-adopt-writes-under-a-running-server.md)
 - [The advice for a volume that Cinder calls busy did not work](bug-advised-detach-is-refused.md)
+- [With two racks left, merges waited for ever](bug-advised-drain-is-refused.md)
 - [A repair took an older block from another history](bug-another-history-proves-a-block.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [A backup deleted the last one's snapshot under its reader](bug-backup-deletes-a-snapshot-under-its-reader.md)
@@ -213,6 +215,8 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Both sides of a live fork changed one volume](bug-both-sides-of-a-live-fork-change-one-volume.md)
 - [Both standbys hung before a cut, and one dead server then needed an operator](bug-both-standbys-hang-before-a-cut.md)
 - [A log that could not be written stopped the guests](bug-broken-log-stops-the-guests.md)
+- [A cancelled flattening dropped its copies on an old reading](bug-cancel-drops-copies-on-an-old-reading.md)
+- [Before `upgrade finish`, a cancelled flattening freed nothing](bug-cancel-keeps-the-room-during-an-upgrade.md)
 - [A delete went ahead after its cancel had succeeded](bug-cancelled-delete-purges-anyway.md)
 - [A cancelled flattening erased the last good copy](bug-cancelled-flattening-erases-the-last-copy.md)
 - [A flattening that was called off kept its room](bug-cancelled-flattening-keeps-its-room.md)
@@ -220,6 +224,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A catch-up skipped a saved block](bug-catch-up-skips-a-saved-block.md)
 - [An import missed a changing source](bug-changing-source-is-imported.md)
 - [`drive check` passed damage that it had mended in memory](bug-check-passes-what-it-mends.md)
+- [Cinder believed revoked managers and authorities](bug-cinder-trusts-revoked-authorities.md)
 - [Clients guessed whether a holder had saved its writes, or had clients](bug-clients-guess-at-a-holders-end.md)
 - [A wrong time of day stopped every guest](bug-clock-ahead-stops-the-cluster.md)
 - [A name that was copied with the disk passed for the medium's](bug-cloned-servers-with-drive-files-are-believed.md)
@@ -258,6 +263,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A doubt outlasts a replaced drive, and the simulator blamed the doubt](bug-doubt-outlasts-a-replaced-drive.md)
 - [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [A drive that went dark during its drain was given up](bug-drain-gives-up-a-drive-that-goes-dark.md)
+- [A drained drive was never a witness](bug-drained-drive-is-no-witness.md)
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [A drive that was busy was never opened](bug-drive-that-was-busy-is-never-opened.md)
 - [A drive without free rows kept nothing beneath its unsaved writes](bug-drive-without-free-rows.md)
@@ -278,6 +284,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An export copied a volume that a guest was writing](bug-export-of-a-volume-in-use.md)
 - [A copy ended the export that libvirt's hook had promised](bug-export-takes-a-libvirt-guests-snapshot.md)
 - [An export took a volume from its host](bug-export-takes-a-volume.md)
+- [An attach that Cinder saw fail landed later, and kept the volume](bug-failed-attach-keeps-the-volume.md)
 - [Failed backups used up the snapshots](bug-failed-backups-pile-up-snapshots.md)
 - [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
 - [Deleting a failed `cinder manage` purged the volume](bug-failed-manage-purges-the-volume.md)
@@ -291,6 +298,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One lost block kept a flattening from ending, and nothing could call it off](bug-flatten-never-ends.md)
 - [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
 - [A flattened clone was detached after `volume uri`](bug-flattened-clone-loses-its-uri.md)
+- [A flattening forfeited the absent copy](bug-flattening-forfeits-the-absent-copy.md)
 - [The host that flattened a clone could change that clone's snapshots](bug-flattening-host-changes-snapshots.md)
 - [The flattening of a deleted clone could not be cancelled](bug-flattening-in-the-trash-cannot-be-cancelled.md)
 - [The flush storm did not build up on a busy machine](bug-flush-storm-never-builds-up.md)
@@ -344,6 +352,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A joint snapshot succeeded without its partner](bug-joint-snapshot-succeeds-without-its-partner.md)
 - [The guide lost the remedy for a retype that was killed](bug-killed-retype-keeps-the-source.md)
 - [The last saved write rots on two copies, and the third is late](bug-last-write-rots-on-two.md)
+- [A last write that rots on every drive reads as older data](bug-last-write-rotten-everywhere.md)
 - [A late delete erased later writes](bug-late-delete-erases-later-writes.md)
 - [A drive that appeared after its server had started was never opened](bug-late-drive-is-never-opened.md)
 - [A drive was given up although nobody had replaced it](bug-late-drive-passes-for-replaced.md)
@@ -363,6 +372,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [`local remove` blamed a server when etcd was slow](bug-local-remove-blames-a-silent-etcd.md)
+- [A lost and a rotten last write overrule the late third](bug-lost-and-rotten-last-write.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [A gateway's restart during a migration undid a guest's reads](bug-lost-dirty-log.md)
 - [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
@@ -387,6 +397,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A move's source was erased unverified](bug-move-erases-its-source-unverified.md)
 - [A disk that moved in from another back end got another serial](bug-moved-disk-gets-another-serial.md)
 - [Moving the retained writes on leaving release 1 failed every guest](bug-moved-retain-dir-fails-every-guest.md)
+- [Writes were saved in one rack after servers had moved](bug-moved-servers-save-writes-in-one-rack.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A name was taken for another than the one that was meant](bug-names-pass-for-others.md)
 - [One new backup locked release 2 out](bug-new-backups-lock-release-2-out.md)
@@ -402,6 +413,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One wrong read ended the journal](bug-one-wrong-read-ends-the-journal.md)
 - [A drive that was still opening passed for absent](bug-opening-drive-passes-for-absent.md)
 - [Guesses about a drive that has not yet spoken](bug-opening-drives-hold-up-strangers.md)
+- [Any OpenStack detach turned to force after five seconds](bug-openstack-detach-turns-to-force.md)
 - [Another project's purges held off the purge for room](bug-others-purges-hold-off-the-purge-for-room.md)
 - [Overlapping rotations revoked the new credential](bug-overlapping-rotations-revoke-the-new-credential.md)
 - [An overruled drive was forgotten, and erased its newer copy](bug-overruled-drive-is-forgotten.md)
@@ -448,6 +460,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Rebuilds were given more room than a drive had](bug-rebuilds-are-given-the-same-room.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)
 - [A refused extension raised the volume's limits](bug-refused-extension-raises-the-limits.md)
+- [A group's snapshot that Holdfast refused stayed `creating`](bug-refused-group-snapshot-never-ends.md)
 - [An overwrite that wrote nothing kept the volume](bug-refused-pipe-holds-the-volume.md)
 - [A snapshot held half of a write whose pieces had all been refused](bug-refused-resend-leaves-its-half.md)
 - [A refused rollback had already deposed the guest](bug-refused-rollback-deposes-the-guest.md)
@@ -480,10 +493,12 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Revoking a name without the authority left its other credentials valid](bug-revoke-by-name-leaves-one.md)
 - [A stolen authority kept its connections and tokens](bug-revoked-authority-keeps-its-connections.md)
 - [A revoked server's file could forge tokens for ever](bug-revoked-server-forges-tokens.md)
+- [A lost block was still called lost once it had been rewritten](bug-rewritten-block-stays-lost.md)
 - [A routine rotation hung a guest that uses NBD over TCP](bug-rotation-hangs-a-tcp-guest.md)
 - [A rotation renewed a name that had been revoked](bug-rotation-renews-a-revoked-name.md)
 - [A rotation revoked the new credential](bug-rotation-revokes-the-new-credential.md)
 - [A schedule went on building on a chain that lacked a file](bug-schedule-builds-on-a-broken-chain.md)
+- [A schedule deleted a snapshot that Cinder had taken over](bug-schedule-deletes-a-cinder-snapshot.md)
 - [A schedule pruned another volume's backups](bug-schedule-prunes-another-volumes-backups.md)
 - [Schedules replaced good copies with a half-overwritten volume](bug-schedules-copy-a-mixture.md)
 - [A scrub did not say what it had not compared, and a restart forgot what it had found](bug-scrub-is-silent-about-what-it-skipped.md)
@@ -517,6 +532,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Status was silent about waits, and about two servers under one name](bug-status-is-silent-about-waits.md)
 - [Status said to overwrite a block whose read errors had passed](bug-status-keeps-a-passed-read-error.md)
 - [`status` advised trusting a survivor that a witness proved old](bug-status-offers-a-survivor-that-is-old.md)
+- [`status` did not name the clones that read a lost block](bug-status-omits-the-clones-of-a-lost-block.md)
 - [Status said to overwrite a block that a drive still held](bug-status-says-to-overwrite-before-asking.md)
 - [`/dev/stdin` was another file to qemu-img](bug-stdin-is-another-file.md)
 - [A stopped QEMU's old write landed on a flushed one](bug-stopped-qemu-writes.md)
@@ -552,6 +568,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
 - [An unaligned trim failed on full drives](bug-unaligned-trim-on-full-drives.md)
 - [An unaligned trim purged the trash](bug-unaligned-trim-purges-the-trash.md)
+- [Cinder could not take over a volume that was back from the trash](bug-undeleted-volume-cannot-be-managed.md)
 - [Whole volumes were locked as unfinished during an upgrade](bug-unfinished-among-mixed-builds.md)
 - [An unfinished volume could be renamed, and protection had gaps](bug-unfinished-volume-is-renamed.md)
 - [Three bugs that the mark of unfinished volumes brought](bug-unfinished-volumes-beside-release-2.md)
@@ -575,6 +592,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
 - [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)
 - [A witness that had limped stayed on probation for ever](bug-witness-never-ends-its-probation.md)
+- [A witness shared a copy's server, so one dead server needed an operator](bug-witness-on-a-copys-server.md)
 - [A woken original overwrote the good copy](bug-woken-original-overwrites-the-good-copy.md)
 - [Woken originals served older data](bug-woken-originals-serve-older-data.md)
 - [A write overtook a refused one](bug-write-overtakes-a-refused-one.md)

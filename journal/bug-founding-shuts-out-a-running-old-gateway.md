@@ -8,4 +8,4 @@ Promise L15. Found by a separate model run that tested [the opening of release 3
 
 **The fix.** It counts every process that has connected, at no cost.
 
-**Test.** `a_new_cluster_starts_at_the_newest_release_that_all_its_processes_speak`.
+**Test.** `founding_picks_the_newest_release_that_every_process_speaks`.

@@ -22,6 +22,24 @@ Three later changes have had no second reader.
 - `strained` seed 46 [became an expected failure](bug-thin-link-is-waited-for.md).
 - In `releases::`, the volume that a TCP client left without a goodbye must now refuse a local write, and is released before it is written.
 
+## With seals, marks and stand-ins
+
+Separate model runs judged these weaker.
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `compaction_goes_on` | Each of ten windows did 5% of the work. | Each does some, and the mean is 10%. | With seals, one window did 4.4%. |
+| The store's budgets of requests | Counted every request | Leave seals out. `a_lone_commit` counts them. | A seal is the second write that the design asks for. |
+| `endless_false_complaints_move_a_primary_only_a_few_times` | No move after the budget | At most ten in two minutes | Refusing a stand-in for ever was the bug. |
+| The simulator's auditor | No excuse | Owes no data for the end of a trim in a block that reads as zeros already | Such a trim now takes no room. |
+
+`volume_slow` injects 15 ms for 30, since a commit now meets the delay twice. `commits_and_empty_flushes` allows three more system calls for the seal.
+Five tests and two stories that need an image which nobody notices first destroy the managers' marks.
+`originals_that_return_one_at_a_time` adopts the two originals that stand aside, as `status` says. `originals_that_return_together` copies its drives at rest, and expects a refusal while they stand aside.
+
+Two scripts were changed along with their fixes, and would still say broken as they were.
+`deposed-guest-writes-after-a-forced-detach` now accepts that the command fails, although the writes can still land. `old-overwrite` accepts a refusal of the old command after `upgrade finish`.
+
 ## One hang
 
 `libvirt_migrates_a_guest_with_no_word_to_holdfast` failed once, at a load of about 200 on 32 cores. The guest's first write moved the volume, and its console then showed no two more checks in 180 s.

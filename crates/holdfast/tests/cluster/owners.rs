@@ -268,10 +268,12 @@ fn originals_that_return_one_at_a_time_after_a_false_word_lose_nothing() -> Resu
         // Long enough to be let in, and to be overwritten.
         std::thread::sleep(Duration::from_secs(5));
     }
-    let advice = remedy(&cluster, &cluster.drive_paths()?[2], "--newest")?;
-    cluster.stop(&SERVERS[2..])?;
-    follow(&cluster, &advice)?;
-    cluster.start(&SERVERS[2..])?;
+    // The first came back beside two clones. The others have had no voice since.
+    let advice = |it: &PathBuf| remedy(&cluster, it, "--newest");
+    let remedies = cluster.drive_paths()?[1..].iter().map(advice).collect::<Result<Vec<_>>>()?;
+    cluster.stop(&SERVERS[1..])?;
+    remedies.iter().try_for_each(|it| follow(&cluster, it))?;
+    cluster.start(&SERVERS[1..])?;
     eventually("status to lead back", || {
         let are_up = cluster.status()?.drives.iter().all(|it| it.condition == "up");
         let status = cluster.run("status")?;

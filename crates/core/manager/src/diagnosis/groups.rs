@@ -236,8 +236,8 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::BehindWithHolder => status.critical(
             stalled("its counted copies have lost saved writes, which a copy that was away has"),
-            "`holdfast accept-loss --keep-old-data` goes on from that copy. It undoes whatever the \
-             others have taken since they lost those writes. Their drives lie about flushes, or were \
+            "`holdfast accept-loss --all --keep-old-data` goes on from that copy. It undoes whatever \
+             the others have taken since they lost those writes. Their drives lie about flushes, or were \
              restored from images.",
         ),
         Verdict::TooFewVotes if groups.iter().any(|&it| has_outdated_data(view, it)) => status.critical(

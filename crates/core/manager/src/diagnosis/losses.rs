@@ -158,7 +158,7 @@ pub fn examine_newer_copies(view: View, status: &mut Status) {
             ),
             "Those copies are left alone. Take an image of any drive whose data you may want. Then \
              `holdfast accept-loss --discard-newer --all` lets them be overwritten. Where a group has \
-             stopped for them, `holdfast accept-loss --keep-old-data` goes back to them instead. But if duplicates \
+             stopped for them, `holdfast accept-loss --all --keep-old-data` goes back to them instead. But if duplicates \
              are running in place of their originals, stop them and start all the originals.",
         );
     }

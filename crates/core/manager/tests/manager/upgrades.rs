@@ -51,7 +51,7 @@ fn finish(world: &mut World, release: u8) -> Result<(), String> {
 }
 
 #[test]
-fn a_new_cluster_starts_at_the_newest_release_that_all_its_processes_speak() {
+fn founding_picks_the_newest_release_that_every_process_speaks() {
     for oldest in [2, 3] {
         let mut world = World::new(3, 4, 1);
         install_managers(&mut world, 3);

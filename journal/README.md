@@ -474,6 +474,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
 - [A repeated backup turned a lost block into zeros](bug-repeated-backup-zeroes-a-lost-block.md)
 - [A flush succeeded on the word that had answered the last one](bug-repeated-flush-reuses-word.md)
+- [A repeated forced attach deposed the guest that it had kept](bug-repeated-forced-attach-deposes-its-own-guest.md)
 - [A repeated transaction landed in two etcds](bug-repeated-transaction-lands-in-two-etcds.md)
 - [A replaced drive regained its vote](bug-replaced-drive-regains-its-vote.md)
 - [A resend that had no room held back its volume's trims](bug-resend-holds-back-trims.md)
@@ -522,6 +523,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A sparse copy was begun and given up for ever](bug-sparse-copy-is-begun-for-ever.md)
 - [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)
 - [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
+- [A manager that was off lets gone-back drives serve older data](bug-stale-manager-lets-gone-back-drives-serve.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A migration's stale source took the volume back](bug-stale-source-takes-the-volume-back.md)
 - [One stalled group stopped a drive's other rebuilds, and its scrub](bug-stalled-group-stops-other-rebuilds.md)

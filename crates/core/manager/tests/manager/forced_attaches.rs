@@ -6,7 +6,7 @@ use holdfast_map::Move;
 
 use crate::attachments::{attach_for, detached, invite, make_now, migrating, states};
 use crate::late_calls::revision;
-use crate::volumes::attach;
+use crate::volumes::{attach, refusal};
 
 #[test]
 fn it_deposes_a_holder_that_it_does_not_name() {
@@ -25,7 +25,7 @@ fn it_shuts_out_every_other_host_but_none_that_is_invited_later() {
 }
 
 #[test]
-fn only_a_repeat_spares_the_guest_that_force_has_promoted() {
+fn a_repeat_never_deposes_the_guest_that_force_has_promoted() {
     let mut world = detached();
     world.volume(0, attach_for("a", Some("vm"), None));
     world.volume(0, attach_for("b", Some("vm"), None));
@@ -34,7 +34,8 @@ fn only_a_repeat_spares_the_guest_that_force_has_promoted() {
     let seen = revision(&mut world);
     assert_eq!(world.volume(0, attach("b", true)).attachments[0].id, destination);
     world.call_as_of(1, attach("b", true), seen).unwrap();
-    let taken = world.volume(0, attach("b", true));
-    assert_eq!(states(&taken), [("b", Active), ("a", Deposed), ("b", Deposed)]);
-    assert_eq!(taken.deposed[1].id, destination);
+    assert_eq!(refusal(&mut world, attach("b", true)), ErrorKind::Conflict);
+    let kept = world.volume(0, attach_for("b", Some("vm"), None));
+    assert_eq!(states(&kept), [("b", Active), ("a", Deposed)]);
+    assert_eq!(kept.attachments[0].id, destination);
 }

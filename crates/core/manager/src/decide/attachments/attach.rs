@@ -35,8 +35,17 @@ pub fn attach<'a>(
         let given_at = seen.unwrap_or(*first.get_or_insert(map.revision));
         let is_new = map.last_change(&Topic::Volume(volume.spec.id, Aspect::Attachment)) > given_at;
         let was_promoted = |it: &&Attachment| it.since > 0 && !attachments.is_handed_over;
-        let own = held.filter(was_promoted).filter(|it| is_new && it.gateway == new.gateway);
-        new.name = new.name.or_else(|| own?.name.clone());
+        let own = held.filter(was_promoted).filter(|it| it.gateway == new.gateway);
+        if let Some(guest) = own.and_then(|it| it.name.as_ref()).filter(|_| new.name.is_none()) {
+            if !is_new {
+                // It may be a person's repeat of that call, or be meant to end that guest.
+                return Err(ErrorKind::Conflict.because(format!(
+                    "force has already given {name} to {guest} on that gateway. To keep that guest, give \
+                     `--holder {guest}`. To depose it, run `holdfast volume detach {name} --force` first"
+                )));
+            }
+            new.name = Some(guest.clone());
+        }
     }
     let is_same = |it: &Attachment| (it.gateway, &it.name) == (new.gateway, &new.name);
     let is_held = held.is_some_and(is_same) && attachments.leaving.is_none();

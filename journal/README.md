@@ -530,6 +530,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Stalls and limps that outlasted their budgets](bug-stalls-outlast-their-budgets.md)
 - [Status advised a loss while an old copy and a witness still had everything](bug-status-advises-a-loss-before-hearing-every-drive.md)
 - [Status called a good block lost](bug-status-calls-a-good-block-lost.md)
+- [`status` called running servers dark](bug-status-calls-running-originals-dark.md)
 - [Status said to overwrite good data when a snapshot had lost a block](bug-status-confuses-layers.md)
 - [Status was silent about waits, and about two servers under one name](bug-status-is-silent-about-waits.md)
 - [Status said to overwrite a block whose read errors had passed](bug-status-keeps-a-passed-read-error.md)

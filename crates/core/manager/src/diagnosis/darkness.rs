@@ -10,13 +10,15 @@ use crate::api::{
     DriveCondition, DriveStatus, Duty, GroupCounts, PeerCondition, PeerStatus, Problem, Severity,
     Status,
 };
+use crate::fleet::View;
 
 /// Call it last. It puts the cause first, or else finds that the supposed consequences have another.
-pub fn examine(config: &Config, status: &mut Status) {
+pub fn examine(view: View, config: &Config, status: &mut Status) {
     let is_dark =
         |it: &&DriveStatus| it.condition == DriveCondition::Silent && it.duty != Duty::Maintenance;
     let (dark, others): (Vec<_>, Vec<_>) = status.drives.iter().partition(is_dark);
-    let lit_servers = BTreeSet::from_iter(others.iter().map(|it| &it.server));
+    let reporting = view.reports().map(|(_, it)| &it.server);
+    let lit_servers = BTreeSet::from_iter(others.iter().map(|it| &it.server).chain(reporting));
     let is_on_a_lit_server = |it: &&DriveStatus| lit_servers.contains(&it.server);
     let on_lit_servers = || status.drives.iter().filter(is_on_a_lit_server);
     let lit_racks = BTreeSet::from_iter(on_lit_servers().map(|it| &it.rack));

@@ -97,7 +97,7 @@ pub fn status(
     status.healthy = settled && groups_well && racks_well && view.has_quorum(Quorum::Read);
     examine_balance(view, &need, &mut status);
     assert!(status.healthy || !status.problems.is_empty(), "status gives no reason");
-    darkness::examine(config, &mut status);
+    darkness::examine(view, config, &mut status);
     darkness::put_failure_first(&mut status);
     status.problems.sort_by_key(|problem| problem.severity);
     if let Some(more @ 1..) = status.problems.len().checked_sub(MOST_PROBLEMS) {

@@ -51,6 +51,16 @@ fn a_drive_that_cannot_be_opened_is_waited_for_like_one_that_is_dark() {
 }
 
 #[test]
+fn a_server_that_can_open_no_drive_is_not_called_dark() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers[1].bays[0].state = DriveState::Unopened("it does not exist".into());
+    world.run(GRACE_S - 2);
+    let status = world.status(0);
+    assert_says(&status, "server1:slot0 cannot be opened");
+    assert!(!format!("{:?}", status.problems).contains("Nothing is heard"), "{status:#?}");
+}
+
+#[test]
 fn a_new_drive_takes_over_from_the_old_one_in_its_slot() {
     let mut world = World::healthy(4, 4, 2);
     let (old, groups) = (world.servers[0].bays[0].drive, world.groups().len());

@@ -224,7 +224,12 @@ class Driver(driver.VolumeDriver):
         self._finish_clone(volume)
 
     def create_cloned_volume(self, volume: objects.Volume, src_vref: objects.Volume) -> None:
-        if self._api.find(path("volumes", volume.name)) is None:
+        earlier = self._api.find(path("volumes", volume.name))
+        if earlier and not earlier["parents"] and not ownership.is_launched(volume):
+            # Cinder's last try may have been to download the image, before that was cached.
+            self._delete(volume, purge=True)
+            earlier = None
+        if earlier is None:
             source = self._api.get(path("volumes", src_vref.name))
             if src_vref.project_id == cfg.CONF.cinder_internal_tenant_project_id and not source["attachments"]:
                 # A cached image. All its clones share one snapshot, until something attaches it.
@@ -256,6 +261,12 @@ class Driver(driver.VolumeDriver):
     def initialize_connection(self, volume: objects.Volume, connector: Json) -> Json:
         user, serial = self._user(connector), identity(volume)["serial"]
         with self._attempts.noted(volume, user) as shown:
+            if PROTOCOL not in connector and (size := existing.gibibytes(shown)) > volume.size:
+                # A migration would copy only that much, and delete the rest.
+                raise api.Conflict(
+                    f"{volume.name} has grown beyond the {volume.size} GiB that Cinder knows of, so Cinder cannot "
+                    f"copy it. Run `cinder extend {volume.id} {size}`"
+                )
             if shown["serial"] != serial and not shown["attachments"]:
                 # It has come from another back end, under another id.
                 self._api.post(path("volumes", volume.name, "settings"), serial=serial)
@@ -263,7 +274,11 @@ class Driver(driver.VolumeDriver):
         return {"driver_volume_type": PROTOCOL, "data": {**address_of(uri), "volume_id": volume.id, "discard": True}}
 
     def terminate_connection(self, volume: objects.Volume, connector: Json | None, **kwargs: Any) -> None:
-        self._attachments.release(volume.name, self._user(connector) if connector else None)
+        """Cinder does not say which record it is deleting. So of several for one user, only the last ends anything."""
+        user = self._user(connector) if connector else None
+        records = objects.VolumeAttachmentList.get_all_by_volume_id(volume.obj_context.elevated(), volume.id)
+        if sum(self._user(it.connector) == user for it in records if it.connector) < 2:
+            self._attachments.release(volume.name, user)
 
     def _user(self, connector: Json) -> User:
         guest: Guest | None = connector.get(PROTOCOL)

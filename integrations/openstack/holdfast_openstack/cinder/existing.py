@@ -36,6 +36,8 @@ def find(api: Api, reference: Mapping[str, str], *collection: str) -> Json:
 def obstacle(volume: Json, cinder_id: str | None) -> str | None:
     if cinder_id:
         return "already managed"
+    if volume.get("unfinished"):
+        return f"an import or a restore has not finished it; see `holdfast volume show {volume['name']}`"
     if volume["attachments"]:
         return f"it is attached to gateway {volume['gateway']}; run `holdfast volume detach {volume['name']}`"
     return None

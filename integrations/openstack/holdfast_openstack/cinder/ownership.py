@@ -55,6 +55,11 @@ def is_half_adopted(volume: objects.Volume) -> bool:
     return record.status == "error_managing_deleting" or bool(_before(record)) and not record.launched_at
 
 
+def is_launched(volume: objects.Volume) -> bool:
+    """Whether Cinder has ever called it available. Until then, no tenant has had it."""
+    return bool(_record(volume).launched_at)
+
+
 def give_back(api: Api, volume: objects.Volume) -> None:
     """Undoes all of an adoption but the growth. The name goes last, so that a repeat finds the volume."""
     shown, before = api.find(path("volumes", volume.name)), _before(_record(volume))

@@ -193,3 +193,21 @@ def test_one_whose_address_another_driver_gave_out_is_kept(cinder, cluster, atta
     record.save()
     with pytest.raises(exception.VolumeIsBusy):
         cinder.driver.delete_volume(volume)
+
+
+def test_of_two_records_of_one_attachment_only_the_last_ends_it(cinder, cluster):
+    volume, records = cinder.volume(), []
+    # The first is of a migration that was rolled back during an outage, and the last is only reserved.
+    for connector in (nova(2), nova(2), None):
+        records.append(
+            record := objects.VolumeAttachment(cinder.context, volume_id=volume.id, attach_status="attached")
+        )
+        record.create()
+        if connector:
+            cinder.driver.initialize_connection(volume, connector)
+            record.connector = connector
+            record.save()
+    for record, left in zip(records, [[("gateway2", "active")], []], strict=False):
+        cinder.driver.terminate_connection(volume, nova(2))
+        record.destroy()
+        assert attached(cluster, volume) == left

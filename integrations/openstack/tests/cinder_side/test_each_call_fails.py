@@ -71,7 +71,7 @@ def delete(s):
 
 
 def extend(s):
-    size = s.show(s.volume)["size_bytes"] // GIB + 1
+    size = s.volume.size = s.show(s.volume)["size_bytes"] // GIB + 1
     return Case(lambda: s.driver.extend_volume(s.volume, size), lambda: s.show(s.volume)["size_bytes"] == size * GIB)
 
 

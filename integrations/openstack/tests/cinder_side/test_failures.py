@@ -12,6 +12,7 @@ def live_a_life(cinder):
     cinder.driver.create_cloned_volume(clone, volume)
     cinder.driver.revert_to_snapshot(cinder.context, volume, snapshot)
     cinder.driver.extend_volume(volume, 2)
+    volume.size = 2
     assert (cinder.read(volume), cinder.read(clone)) == (b"old", b"new")
     cinder.driver.delete_snapshot(snapshot)
     cinder.driver.delete_volume(volume)

@@ -9,6 +9,7 @@ from cinder import exception, objects
 from cinder.db import api as db
 from cinder.volume import group_types
 from holdfast_openstack import api
+from oslo_utils import timeutils
 
 GIB = 1 << 30
 PAGING = (None, 1000, 0, ["reference"], ["asc"])
@@ -158,7 +159,8 @@ def test_an_existing_volume_and_its_snapshot_are_taken_over_only_once(cinder, cl
         refused(driver.manage_existing, volume, name, why)
     cluster.run("volume detach legacy")
     assert listed(driver.get_manageable_volumes, "legacy")["safe_to_manage"]
-    assert driver.manage_existing_get_size(volume, reference) == 2
+    volume.size = driver.manage_existing_get_size(volume, reference)
+    assert volume.size == 2
     twice(driver.manage_existing, volume, reference)
     assert (cinder.read(volume), cluster.show(volume)["size_bytes"]) == (b"xxx", 2 * GIB)
     refused(driver.manage_existing, cinder.record(), volume.name, "already managed")
@@ -173,7 +175,7 @@ def test_an_existing_volume_and_its_snapshot_are_taken_over_only_once(cinder, cl
     assert cinder.read(clone) == b"xxx"
 
     twice(driver.unmanage, volume)
-    driver.manage_existing(again := cinder.record(), {"source-name": volume.name})
+    driver.manage_existing(again := cinder.record(size=2), {"source-name": volume.name})
     assert cinder.read(again) == b"xxx"
 
 
@@ -291,3 +293,37 @@ def test_an_encrypted_volume_opens_with_novas_passphrase(cinder, glance, tmp_pat
     options = f"--object secret,id=k,data={'ab' * 32} --image-opts driver=luks,key-secret=k,file.filename=stored"
     subprocess.run(["qemu-img", "convert", *options.split(), "plain"], check=True, cwd=tmp_path)
     assert (tmp_path / "plain").read_bytes().startswith(glance.data)
+
+
+def test_a_volume_that_has_outgrown_its_record_is_not_copied(cinder, cluster):
+    # Cinder has seen this fail.
+    cinder.driver.extend_volume(volume := cinder.volume(b"old"), 2)
+    with pytest.raises(api.Conflict, match=f"cinder extend {volume.id} 2"):
+        cinder.driver.initialize_connection(volume, {"host": "gateway1"})
+    assert cluster.show(volume)["attachments"] == []
+    guest = {"holdfast": {"gateway": "gateway1", "instance": "vm"}}
+    cinder.driver.initialize_connection(volume, guest)
+    cinder.driver.terminate_connection(volume, guest)
+    volume.size = 2
+    assert cinder.read(volume) == b"old"
+
+
+def test_a_part_of_an_image_does_not_pass_for_a_clone_of_the_cached_one(cinder):
+    image, half = cinder.volume(b"old", project_id="internal"), cinder.volume(b"o")
+    twice(cinder.driver.create_cloned_volume, half, image)
+    assert cinder.read(half) == b"old"
+    # It has been its tenant's, and may be a clone that was flattened.
+    used = cinder.volume(b"new", launched_at=timeutils.utcnow())
+    cinder.driver.create_cloned_volume(used, image)
+    assert cinder.read(used) == b"new"
+
+
+def test_an_unfinished_import_is_not_taken_over(cinder, cluster):
+    cluster.run("volume create mixed --size 1M --project openstack")
+    held = cinder.driver._api.post(
+        api.path("volumes", "mixed", "attach"), gateway="gateway1", holder="unfinished-import/t"
+    )
+    cluster.run(f"volume release {held['attachments'][0]['id']} --force")
+    with pytest.raises(exception.ManageExistingInvalidReference, match="import"):
+        cinder.driver.manage_existing(cinder.record(), {"source-name": "mixed"})
+    cluster.run("volume delete mixed --purge")

@@ -147,7 +147,11 @@ fn too_few_votes(
     let heard = || answers.iter().map(|&(drive, _)| drive);
     let outdated =
         heard().filter(|it| record.member(*it).is_some() && !voters.contains(it)).collect();
-    let missing = record.awaited().filter(|&drive| heard().all(|it| it != drive)).collect();
+    // An earlier witness may hold what lies between an old copy and the present one's delta.
+    let may_link = |&it: &DriveId| voters.is_empty() && record.may_hold_blocks(it);
+    let earlier = record.pure_standbys().filter(|&it| !record.awaits(it)).filter(may_link);
+    let needed = record.awaited().chain(earlier);
+    let missing = needed.filter(|&drive| heard().all(|it| it != drive)).collect();
     Verdict::Stalled(Stall::TooFewVotes { voters, outdated, missing })
 }
 
@@ -517,6 +521,16 @@ mod tests {
         let old = ReplicaInfo { outdated: true, ..at(3) };
         let stall = Stall::TooFewVotes { voters: vec![A], outdated: vec![B], missing: vec![C] };
         assert_eq!(judge(&record(&[A, B, C]), &[(A, &at(5)), (B, &old)]), Verdict::Stalled(stall));
+    }
+
+    #[test]
+    fn a_stall_without_voters_says_that_an_earlier_witness_has_not_answered() {
+        let (earlier, unused, mut record) = (DriveId(4), DriveId(5), record(&[A, B]));
+        record.standbys = vec![earlier, unused];
+        record.past_terms.push(holdfast_map::Term { drive: earlier, since: 1, until: 2 });
+        let (old, missing) = (at(3), vec![A, B, earlier]);
+        let stall = Stall::TooFewVotes { voters: vec![], outdated: vec![C], missing };
+        assert_eq!(judge(&record, &[(C, &old)]), Verdict::Stalled(stall));
     }
 
     #[test]

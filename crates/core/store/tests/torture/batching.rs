@@ -176,6 +176,29 @@ fn with_fua_a_checkpoint_waits_for_no_later_batch() {
 }
 
 #[test]
+fn a_checkpoints_barrier_brings_no_seal_for_a_frame_that_is_being_written() {
+    let mut it = ByHand::with_fua();
+    it.write(1);
+    it.complete(has_fua);
+    it.rig.store().request_checkpoint();
+    it.pass(Duration::ZERO);
+    it.write(1);
+    let frame: Vec<_>;
+    (frame, it.held) =
+        std::mem::take(&mut it.held).into_iter().partition(|it| has_fua(&it.operation));
+    let before = it.rig.store().stats();
+    it.finish_everything_within(50);
+    it.rig.start_one();
+    let after = it.rig.store().stats();
+    assert!(frame.len() == 2 && after.barriers > before.barriers && after.checkpoints == 1);
+    assert_eq!((after.seal_blocks, it.rig.history.unacknowledged()), (before.seal_blocks, 1));
+    it.held.extend(frame);
+    it.finish_everything_within(1);
+    it.rig.start_one();
+    assert_eq!(it.rig.history.unacknowledged(), 0);
+}
+
+#[test]
 fn a_seal_shares_the_next_batchs_barrier() {
     let mut it = ByHand::new();
     for _ in 0..2 {

@@ -21,6 +21,8 @@ pub enum Danger {
     Compaction,
     /// The victim's lost drive is being rebuilt, and the operator is in the middle of a deed.
     Rebuild,
+    /// The same, while one of the victims writes its index. That lasts for microseconds.
+    RebuildAndIndexWrite,
     /// One of the victims is replaying its journal.
     Replay,
 }
@@ -39,7 +41,7 @@ impl Danger {
         match self {
             Self::FlushStorm => "after-a-flush-with-4000-in-flight",
             Self::Compaction => "with-5%-of-objects-being-rewritten",
-            Self::Rebuild => "during-a-rebuild",
+            Self::Rebuild | Self::RebuildAndIndexWrite => "during-a-rebuild",
             Self::Replay => "during-journal-replay",
         }
     }
@@ -63,8 +65,10 @@ impl World<'_> {
                 let (rewriting, objects) = self.activities(all).fold((0, 0), sum);
                 rewriting > 0 && rewriting * 100 >= objects * PERCENT_REWRITING
             }
-            Danger::Rebuild => {
-                self.nemesis.deed.is_some() && all.into_iter().any(|slot| self.is_rebuilding(slot))
+            Danger::Rebuild => self.is_rebuilding_amid_a_deed(),
+            Danger::RebuildAndIndexWrite => {
+                let mut stores = all.filter(of_victims).filter_map(|it| self.store_in(it));
+                stores.any(|it| it.activity().writing_index) && self.is_rebuilding_amid_a_deed()
             }
             Danger::Replay => self.activities(all.filter(of_victims)).any(|it| it.replaying),
         };
@@ -75,6 +79,14 @@ impl World<'_> {
             wire.danger = next;
         }
         self.nemesis.tripwire = Some(wire);
+    }
+
+    fn is_rebuilding_amid_a_deed(&self) -> bool {
+        self.nemesis.deed.is_some() && (0..self.slots.len()).any(|slot| self.is_rebuilding(slot))
+    }
+
+    fn store_in(&self, slot: usize) -> Option<&Store> {
+        self.bay_of(slot).and_then(|(shard, bay)| shard.store(bay))
     }
 
     /// The lost drive's copies go to its successor, or to another server if that is slow to start.
@@ -96,8 +108,8 @@ impl World<'_> {
 
     fn tally_work_on_indexes(&mut self, victims: &[MachineId]) {
         for slot in 0..self.slots.len() {
-            let store = self.bay_of(slot).and_then(|(shard, bay)| shard.store(bay));
-            let store = store.filter(|_| victims.contains(&self.machine_of_slot(slot)));
+            let store =
+                self.store_in(slot).filter(|_| victims.contains(&self.machine_of_slot(slot)));
             let Some(now) = store.map(Store::activity) else { continue };
             self.tally.add("cut-raced", "checkpoint", now.checkpoint.into());
             self.tally.add("cut-raced", "index-write", now.writing_index.into());

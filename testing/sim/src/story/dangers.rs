@@ -51,12 +51,16 @@ impl World<'_> {
             _ => self.rack_of(server),
         };
         let mut chance = self.dice.pick(&[0.3, 0.1, 0.03, 0.01]);
-        for _ in 0..10 {
+        for attempt in 0..10 {
             self.rush(1000)?;
             (0..3).try_for_each(|_| self.perform(Deed::Snapshot))?;
-            let (danger, then) = (Danger::Rebuild, Some(Danger::Replay));
-            self.nemesis.tripwire =
-                Some(Tripwire { danger, victims: victims.clone(), chance, then });
+            let (victims, then) = (victims.clone(), Some(Danger::Replay));
+            self.nemesis.tripwire = Some(match attempt == 0 && self.scenario.seed % 256 >= 240 {
+                true => {
+                    Tripwire { danger: Danger::RebuildAndIndexWrite, victims, chance: 1.0, then }
+                }
+                false => Tripwire { danger: Danger::Rebuild, victims, chance, then },
+            });
             self.choose_a_drive_to_lose();
             self.harm_drive(Fault::WipeDrive, self.nemesis.victim, millis(1));
             self.race_the_rebuild()?;

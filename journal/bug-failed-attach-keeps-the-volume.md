@@ -14,4 +14,4 @@ Ending every idle attachment that Cinder has no record of was not chosen: after 
 
 **The cost.** Two reads and two writes of Cinder's database, and one more call, for each attach. It was not measured. A failed attach's note stays in the volume's `admin_metadata`.
 
-**What is left.** By reading: a failed live migration's successor that lands late stays until one of those calls, or until it lapses. A hard reboot makes none of them, and is refused meanwhile.
+[A later fix](bug-timed-out-attach-keeps-the-volume.md) covers callers that give up, and a migration's late attach.

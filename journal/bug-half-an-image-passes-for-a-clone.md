@@ -4,7 +4,7 @@
 
 **Cause.** The driver took any volume of that name for its own earlier clone.
 
-**Fix.** One that has no parent, and that Cinder has never called available, is purged and cloned anew.
+**Fix.** One that has no parent, and that Cinder has never called available, is purged and cloned anew. [A wider rule](bug-retried-create-is-purged.md) has since replaced that.
 
 `cinder manage` likewise took an unfinished import, which nothing could then attach. We found that by reading, and it is now refused.
 

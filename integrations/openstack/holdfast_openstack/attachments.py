@@ -63,11 +63,13 @@ class Attachments:
 
     def attach(self, volume: str, user: User, evacuates: bool = False) -> str:
         """Returns an NBD URI that a client can open now. `evacuates` says that the user's last host is dead."""
-        for it in self._api.get(path("volumes", volume))["attachments"]:
-            if _is_ours(it) and it["state"] == "releasing":
-                word = Word.GUESTLESS if evacuates and it["holder"] == user.holder else Word.DETACHED
-                if not self.end(it["id"], word):
-                    raise Conflict(_unsaved(it))
+        # A failed migration's successor goes first, or it would inherit the volume.
+        for it in reversed(self._api.get(path("volumes", volume))["attachments"]):
+            is_releasing = _is_ours(it) and it["state"] == "releasing"
+            if evacuates and it["holder"] == user.holder and (is_releasing or not user.has(it)):
+                self.end(it["id"], Word.GUESTLESS)
+            elif is_releasing and not self.end(it["id"], Word.DETACHED):
+                raise Conflict(_unsaved(it))
         shown = self._api.post(path("volumes", volume, "attach"), **user._asdict())
         for _ in self._api.polls(f"gateway {user.gateway} to serve {volume}"):
             own = next(filter(user.has, shown["attachments"]), None)
@@ -88,6 +90,10 @@ class Attachments:
         for attachment in reversed(shown["attachments"]):
             if user.has(attachment) if user else _is_ours(attachment):
                 self.end(attachment["id"], Word.DETACHED if user else Word.FORCED)
+        for _ in [] if user else self._api.polls(f"the groups of {volume} to shut its last guest out"):
+            # Release 2's managers do not say.
+            if not self._api.get(path("volumes", volume)).get("fencing"):
+                break
 
     def release_leftovers(self, volume: Json) -> Api:
         """For a volume that Cinder takes to be detached. A service that died may have left it attached.

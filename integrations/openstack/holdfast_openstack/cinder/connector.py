@@ -1,7 +1,9 @@
 """A volume as a Python file, for Cinder's own backups and its migrations between back ends."""
 
+import contextlib
 import io
 import os
+from collections.abc import Iterator
 from typing import Any
 
 import nbd
@@ -22,6 +24,8 @@ class VolumeFile(io.RawIOBase):
 
     def __init__(self, address: Address) -> None:
         self._position, self._is_dirty, self._nbd = 0, False, nbd.NBD()
+        # Its user has been told that what it wrote may be lost.
+        self.has_failed = False
         self._nbd.set_export_name(address["export"])
         self._nbd.connect_unix(address["socket"])
         self._size = int(self._nbd.get_size())
@@ -51,17 +55,27 @@ class VolumeFile(io.RawIOBase):
         self._is_dirty = True
         for start in range(0, len(data), LARGEST_REQUEST):
             part = bytes(data[start : start + LARGEST_REQUEST])
-            if part == bytes(len(part)):
-                self._nbd.zero(len(part), self._position)
-            else:
-                self._nbd.pwrite(part, self._position)
+            with self._reporting():
+                if part == bytes(len(part)):
+                    self._nbd.zero(len(part), self._position)
+                else:
+                    self._nbd.pwrite(part, self._position)
             self._position += len(part)
         return len(data)
 
     def flush(self) -> None:
         if self._is_dirty:
-            self._nbd.flush()
+            with self._reporting():
+                self._nbd.flush()
             self._is_dirty = False
+
+    @contextlib.contextmanager
+    def _reporting(self) -> Iterator[None]:
+        try:
+            yield
+        except nbd.Error:
+            self.has_failed = True
+            raise
 
     def close(self) -> None:
         try:
@@ -82,8 +96,11 @@ class Connector(initiator_connector.InitiatorConnector):
     def disconnect_volume(
         self, connection_properties: Address, device_info: Any, force: bool = False, ignore_errors: bool = False
     ) -> None:
+        """If this raises, Cinder never ends the attachment. But a loss that it has not heard of must be raised."""
         if device_info:
-            device_info["path"].close()
+            file = device_info["path"]
+            with contextlib.suppress(nbd.Error) if ignore_errors or file.has_failed else contextlib.nullcontext():
+                file.close()
 
     def check_valid_device(self, path: VolumeFile, run_as_root: bool = True) -> bool:
         return not path.closed

@@ -24,14 +24,14 @@ from .. import api
 from ..api import Json, path
 from ..attachments import Attachments, User
 from ..connection import PROTOCOL, Guest, address_of
-from ..snapshots import Snapshots, token
+from ..snapshots import Snapshots
 from ..trust import Trust
 from . import connector as brick
 from . import existing, images, ownership
 from .attempts import Attempts
 from .existing import GIB
 from .limits import limits_of
-from .ownership import LABEL, TENANT_LABEL, identity
+from .ownership import LABEL, TENANT_LABEL, TRY_LABEL, identity
 
 LOG = log.getLogger(__name__)
 OPTIONS = [
@@ -103,6 +103,7 @@ class Driver(driver.VolumeDriver):
 
     def _update_volume_stats(self) -> None:
         self._api.learn_revocations()
+        self._attempts.undo_overdue()
         project = self._project()
         room, provisioned = project["room_bytes"], project["charged"]["size_bytes"]
         # A manager that has just started does not know. Too little makes the scheduler careful for a minute.
@@ -133,36 +134,50 @@ class Driver(driver.VolumeDriver):
 
     def create_volume(self, volume: objects.Volume) -> None:
         luks = images.Luks.of(volume.obj_context, volume) if volume.encryption_key_id else None
-        self._api.post(
-            path("volumes"),
-            name=volume.name,
-            size_bytes=volume.size * GIB,
-            limits=self._limits(volume.volume_type_id, volume.size),
-            token=token(volume.name),
-            **identity(volume),
-        )
-        if luks:
+        limits = self._limits(volume.volume_type_id, volume.size)
+        if self._make(volume, path("volumes"), size_bytes=volume.size * GIB, limits=limits) and luks:
             with self._attachments.borrowed(volume.name, self._gateway) as uri:
                 luks.format(uri)
 
-    def delete_volume(self, volume: objects.Volume) -> None:
-        self._delete(volume, self.configuration.holdfast_purge)
+    def _make(self, volume: objects.Volume, target: str, **body: Any) -> bool:
+        """What an earlier try left may be anything, such as half an image. Returns False if a tenant has it by now."""
+        body |= {"name": volume.name, "token": secrets.randbits(64), **identity(volume)}
+        body["labels"][TRY_LABEL] = ownership.current_try(volume)
+        try:
+            self._api.post(target, **body)
+        except api.Conflict:
+            earlier = self._api.find(path("volumes", volume.name))
+            if earlier is None:
+                raise
+            if ownership.is_launched(volume):
+                return False
+            self._erase(earlier, purge=True)
+            self._api.post(target, **body)
+        return True
 
-    def _delete(self, volume: objects.Volume, purge: bool) -> None:
+    def delete_volume(self, volume: objects.Volume) -> None:
         if ownership.is_half_adopted(volume):
             return ownership.give_back(self._api, volume)
         self._drop_source_snapshots(volume)
         try:
-            shown = self._attempts.undo_failed(volume)
-            if LABEL not in shown["labels"]:
-                raise api.Conflict(f"it lacks the label {LABEL}, so it may not be Cinder's; use `cinder unmanage`")
-            looking = self._attachments.release_leftovers(shown)
-            looking.delete(path("volumes", volume.name, id=shown["id"], with_snapshots=True, purge=purge))
+            if ownership.is_rescheduled(volume):
+                if ownership.is_abandoned(volume, shown := self._api.get(path("volumes", volume.name))):
+                    self._erase(shown, purge=True)
+            elif volume.migration_status == "deleting" and existing.operators_snapshots(self._api, volume.name):
+                self._leave_behind(volume)
+            else:
+                self._erase(self._attempts.undo_failed(volume), self.configuration.holdfast_purge)
         except api.NotFound:
             LOG.info("%s has been deleted already", volume.name)
         except (api.Conflict, api.Outdated) as error:
             LOG.error("Holdfast keeps %s: %s", volume.name, error)
             raise exception.VolumeIsBusy(volume_name=volume.name) from error
+
+    def _erase(self, shown: Json, purge: bool) -> None:
+        if LABEL not in shown["labels"]:
+            raise api.Conflict(f"it lacks the label {LABEL}, so it may not be Cinder's; use `cinder unmanage`")
+        looking = self._attachments.release_leftovers(shown)
+        looking.delete(path("volumes", shown["name"], id=shown["id"], with_snapshots=True, purge=purge))
 
     def _drop_source_snapshots(self, clone: objects.Volume) -> None:
         """Those that were taken only to make it."""
@@ -183,6 +198,23 @@ class Driver(driver.VolumeDriver):
 
     def accept_transfer(self, context: Any, volume: objects.Volume, new_user: str, new_project: str) -> None:
         self._api.post(path("volumes", volume.name, "settings"), labels={TENANT_LABEL: new_project})
+
+    def before_volume_copy(self, context: Any, src_vol: objects.Volume, dest_vol: Any, remote: Any = None) -> None:
+        """Cinder moves no volume that has snapshots, but knows only its own."""
+        name = src_vol.name
+        schedules = self._api.get(path("volumes", name))["schedules"]
+        if schedules["snapshots"] or schedules["backups"] or existing.operators_snapshots(self._api, name):
+            raise api.Conflict(
+                f"{name} has snapshots or schedules in Holdfast, which cannot move with it. "
+                f"See `holdfast snapshot list {name}` and `holdfast volume show {name}`, and remove them first"
+            )
+
+    def _leave_behind(self, source: objects.Volume) -> None:
+        """Cinder does not ask the driver before it moves an attached volume, and nobody asked to lose its snapshots."""
+        # They would push the snapshots out with copies of a disk that nobody writes.
+        self._api.post(path("volumes", source.name, "settings"), snapshot_schedule=None, backup_schedule=None)
+        self.unmanage(source)
+        LOG.warning("%s has moved, but stays in Holdfast for its snapshots until you delete it there", source.name)
 
     def update_migrated_volume(
         self, ctxt: Any, volume: objects.Volume, new_volume: objects.Volume, original_volume_status: str
@@ -224,28 +256,19 @@ class Driver(driver.VolumeDriver):
         self._finish_clone(volume)
 
     def create_cloned_volume(self, volume: objects.Volume, src_vref: objects.Volume) -> None:
-        earlier = self._api.find(path("volumes", volume.name))
-        if earlier and not earlier["parents"] and not ownership.is_launched(volume):
-            # Cinder's last try may have been to download the image, before that was cached.
-            self._delete(volume, purge=True)
-            earlier = None
-        if earlier is None:
-            source = self._api.get(path("volumes", src_vref.name))
-            if src_vref.project_id == cfg.CONF.cinder_internal_tenant_project_id and not source["attachments"]:
-                # A cached image. All its clones share one snapshot, until something attaches it.
-                name = f"image-{source['generation']}"
-                self._snapshots.take(src_vref.name, name)
-                self._clone(volume, src_vref.name, name)
-            else:
-                with self._snapshots.temporary(src_vref.name, name := f"clone-{volume.id}"):
-                    self._clone(volume, src_vref.name, name)
+        source = self._api.get(path("volumes", src_vref.name))
+        if src_vref.project_id == cfg.CONF.cinder_internal_tenant_project_id and not source["attachments"]:
+            # A cached image. All its clones share one snapshot, until something attaches it.
+            name = f"image-{source['generation']}"
+            self._snapshots.take(src_vref.name, name)
+            self._clone(volume, src_vref.name, name)
         else:
-            self._drop_source_snapshots(volume)
+            with self._snapshots.temporary(src_vref.name, name := f"clone-{volume.id}"):
+                self._clone(volume, src_vref.name, name)
         self._finish_clone(volume)
 
     def _clone(self, volume: objects.Volume, source: str, snapshot: str) -> None:
-        clone = path("volumes", source, "snapshots", snapshot, "clone")
-        self._api.post(clone, name=volume.name, token=token(volume.name), **identity(volume))
+        self._make(volume, path("volumes", source, "snapshots", snapshot, "clone"))
 
     def _finish_clone(self, volume: objects.Volume) -> None:
         """One that could not be cloned in its turn is flattened now, while no tenant can ask for it."""
@@ -372,9 +395,6 @@ class Driver(driver.VolumeDriver):
         if not source_vols or not volume_utils.is_group_a_cg_snapshot_type(group):
             raise NotImplementedError
         name, sources = f"group-{group.id}", {it.id: it.name for it in source_vols}
-        # What an earlier try made may hold another instant. In the trash it would keep its token.
-        for volume in volumes:
-            self._delete(volume, purge=True)
         self._snapshots.take_together(list(sources.values()), name)
         try:
             for volume in volumes:

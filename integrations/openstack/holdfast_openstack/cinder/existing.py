@@ -52,6 +52,13 @@ def snapshot_obstacle(snapshot: Json, is_managed: bool) -> str | None:
     return None if snapshot["state"] == "ready" else f"it is {snapshot['state']}"
 
 
+def operators_snapshots(api: Api, volume: str) -> list[str]:
+    """Of a volume of which Cinder has none: all but those that only served to copy it."""
+    aids = "|".join([PASSING["a later backup"], PASSING["the driver"], r"image-\d+"])
+    names = (it["name"] for it in api.get(path("volumes", volume, "snapshots")))
+    return [it for it in names if not re.fullmatch(aids, it)]
+
+
 def volumes(api: Api) -> list[Json]:
     owned = ((it, owner(it)) for it in api.pages("volumes", "name"))
     return [_entry(it, obstacle(it, cinder_id), cinder_id) for it, cinder_id in owned]

@@ -1,7 +1,8 @@
 """Which volumes are Cinder's to erase.
 
 Invariant: a name proves nothing. A volume is Cinder's if it has the driver's label, and was either made by Cinder or
-taken over by a `cinder manage` that Cinder has recorded as finished.
+taken over by a `cinder manage` that Cinder has recorded as finished. Until Cinder has called it available,
+it belongs to the one try that made it: no later try uses it, and no earlier try's clean-up erases it.
 """
 
 import contextlib
@@ -17,6 +18,8 @@ LOG = logging.getLogger(__name__)
 # A volume that Cinder manages has its id under this label.
 LABEL = "openstack/volume"
 TENANT_LABEL = "openstack/project"
+# When Cinder scheduled the try that made it.
+TRY_LABEL = "openstack/scheduled"
 # Begins the keys of a record's `admin_metadata` that say how its volume was before `cinder manage`.
 BEFORE = "holdfast:before:"
 
@@ -60,6 +63,21 @@ def is_launched(volume: objects.Volume) -> bool:
     return bool(_record(volume).launched_at)
 
 
+def current_try(volume: objects.Volume) -> str:
+    """It changes before Cinder orders another try."""
+    at = _record(volume).scheduled_at
+    return str(int(at.timestamp()) if at else 0)
+
+
+def is_rescheduled(volume: objects.Volume) -> bool:
+    """Whether this copy of the record is a failed try's. Its clean-up runs beside the next try, or even after it."""
+    return bool(volume.status == "creating" and not volume.host)
+
+
+def is_abandoned(volume: objects.Volume, shown: Json) -> bool:
+    return shown["labels"].get(TRY_LABEL) not in (None, current_try(volume)) and not is_launched(volume)
+
+
 def give_back(api: Api, volume: objects.Volume) -> None:
     """Undoes all of an adoption but the growth. The name goes last, so that a repeat finds the volume."""
     shown, before = api.find(path("volumes", volume.name)), _before(_record(volume))
@@ -76,7 +94,7 @@ def give_back(api: Api, volume: objects.Volume) -> None:
 
 
 def unlabel(api: Api, volume: objects.Volume) -> None:
-    api.post(path("volumes", volume.name, "settings"), labels={LABEL: None, TENANT_LABEL: None})
+    api.post(path("volumes", volume.name, "settings"), labels=dict.fromkeys([LABEL, TENANT_LABEL, TRY_LABEL]))
 
 
 def _record(volume: objects.Volume) -> objects.Volume:

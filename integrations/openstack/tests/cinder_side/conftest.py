@@ -3,6 +3,7 @@
 import uuid
 from pathlib import Path
 
+import oslo_messaging
 import pytest
 from cinder import objects
 
@@ -124,4 +125,6 @@ holdfast_gateway = gateway1
 """)
     config.CONF(["--config-file", str(file)], project="cinder")
     models.BASE.metadata.create_all(database.get_engine())
+    # As in any of its services, this registers `rpc_response_timeout`.
+    oslo_messaging.get_rpc_client(oslo_messaging.get_rpc_transport(config.CONF, "fake:"), oslo_messaging.Target())
     return Cinder()

@@ -1,12 +1,15 @@
 """Nova's sequences of calls, with a plain NBD client as the guest."""
 
 import time
+import uuid
 
 import nbd
 import pytest
 from cinder import exception, objects
 from holdfast_openstack import api
+from holdfast_openstack.cinder.connector import Connector
 from holdfast_openstack.connection import address_of
+from oslo_utils import timeutils
 
 
 def nova(host, instance="vm", **more):
@@ -211,3 +214,76 @@ def test_of_two_records_of_one_attachment_only_the_last_ends_it(cinder, cluster)
         cinder.driver.terminate_connection(volume, nova(2))
         record.destroy()
         assert attached(cluster, volume) == left
+
+
+def pass_time(monkeypatch, seconds):
+    now = timeutils.utcnow_ts
+    monkeypatch.setattr(timeutils, "utcnow_ts", lambda: now() + seconds)
+
+
+@pytest.mark.parametrize("how", ["deletes its record", "times out"])
+def test_an_attach_whose_caller_has_given_up_is_undone(cinder, cluster, monkeypatch, how):
+    volume, instance, ask = cinder.volume(), str(uuid.uuid4()), api._ask
+    record = objects.VolumeAttachment(
+        cinder.context, volume_id=volume.id, attach_status="reserved", instance_uuid=instance
+    )
+    record.create()
+
+    def slow(*call):
+        if call[3].endswith("/attach"):
+            pass_time(monkeypatch, 60) if how == "times out" else record.destroy()
+        return ask(*call)
+
+    monkeypatch.setattr(api, "_ask", slow)
+    with pytest.raises(api.Unavailable, match="given up"):
+        cinder.driver.initialize_connection(volume, nova(2, instance))
+    assert attached(cluster, volume) == []
+
+
+def test_a_migrations_late_attach_is_undone_unasked(cinder, cluster, attach_late, monkeypatch):
+    cinder.driver.initialize_connection(volume := cinder.volume(), nova(2))
+    attach_late(volume, nova(3))
+    # For all that another process knows, that call is still running.
+    cinder.driver.get_volume_stats(refresh=True)
+    assert attached(cluster, volume) == [("gateway2", "active"), ("gateway3", "incoming")]
+    pass_time(monkeypatch, 120)
+    cinder.driver.get_volume_stats(refresh=True)
+    assert attached(cluster, volume) == [("gateway2", "active")]
+
+
+def test_an_evacuation_passes_over_a_failed_migrations_destination(cinder, cluster):
+    volume = cinder.volume(b"old")
+    with cinder.open(volume, nova(3)):
+        cinder.open(volume, nova(1)).close()
+    cluster.run("local power-cut gateway3")
+    try:
+        cinder.driver.terminate_connection(volume, nova(3))
+        cinder.driver.initialize_connection(volume, nova(2, evacuates=True))
+        assert attached(cluster, volume) == [("gateway2", "active")]
+    finally:
+        cluster.run("local start")
+
+
+def test_a_forced_detach_waits_until_the_guest_is_shut_out(cinder, monkeypatch):
+    cinder.driver.initialize_connection(volume := cinder.volume(), nova(2))
+    ask = api._ask
+    monkeypatch.setattr(api, "_ask", lambda *call: {**(ask(*call) or {}), "fencing": True})
+    with pytest.raises(api.Unavailable, match="shut its last guest out"):
+        cinder.new_driver(holdfast_timeout=5).terminate_connection(volume, None)
+
+
+def test_a_failed_copy_is_reported_once_so_that_cinder_goes_on_to_detach(cinder, cluster):
+    told, ignored, untold = files = [cinder.open(cinder.volume(), {"host": "gateway3"}) for _ in range(3)]
+    for file in files:
+        file.put(b"new")
+    cluster.kill("gateway3")
+    try:
+        with pytest.raises(nbd.Error):
+            told.flush()
+        Connector(None).disconnect_volume({}, {"path": told}, force=True)
+        Connector(None).disconnect_volume({}, {"path": ignored}, force=True, ignore_errors=True)
+        with pytest.raises(nbd.Error):
+            Connector(None).disconnect_volume({}, {"path": untold}, force=True)
+        assert all(it.closed for it in files)
+    finally:
+        cluster.run("local start")

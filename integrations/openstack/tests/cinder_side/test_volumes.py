@@ -327,3 +327,27 @@ def test_an_unfinished_import_is_not_taken_over(cinder, cluster):
     with pytest.raises(exception.ManageExistingInvalidReference, match="import"):
         cinder.driver.manage_existing(cinder.record(), {"source-name": "mixed"})
     cluster.run("volume delete mixed --purge")
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["snapshot create {}@mine", "snapshot schedule {} --every 1d --keep 7", "backup schedule {} --every 1d --keep 7"],
+)
+def test_a_volume_does_not_move_away_from_an_operators_snapshots_or_schedules(cinder, cluster, command):
+    volume = cinder.volume()
+    cluster.run(f"snapshot create {volume.name}@image-1")
+    cinder.driver.before_volume_copy(cinder.context, volume, None)
+    cluster.run(command.format(volume.name))
+    with pytest.raises(api.Conflict, match="cannot move"):
+        cinder.driver.before_volume_copy(cinder.context, volume, None)
+
+
+def test_one_that_was_moved_while_attached_leaves_them_behind(cinder, cluster):
+    plain, source = (cinder.volume(migration_status="deleting") for _ in range(2))
+    cluster.run(f"snapshot create {source.name}@mine")
+    cluster.run(f"backup schedule {source.name} --every 1d --keep 7")
+    for volume in (plain, source):
+        twice(cinder.driver.delete_volume, volume)
+    shown = cluster.show(source)
+    assert (shown["snapshots"], shown["labels"], shown["schedules"]["backups"]) == (1, {}, None)
+    assert plain.name not in cluster.run("volume list")

@@ -90,6 +90,8 @@ fn the_api_refuses_and_logs_strangers_wrong_roles_and_dead_credentials() -> Resu
 
     let listed = shell::run(&mut acting_as(&cluster, hypervisor, "volume list"))?;
     assert!(listed.contains("granted") && !listed.contains("private"), "{listed}");
+    shell::run(&mut acting_as(&cluster, hypervisor, "volume list --project unknown"))?;
+    refused(&mut acting_as(&cluster, viewer, "volume list --project unknown"), "project")?;
     shell::run(&mut acting_as(&cluster, hypervisor, "volume uri granted"))?;
     refused(&mut acting_as(&cluster, hypervisor, "volume show private"), "not granted")?;
     refused(&mut acting_as(&cluster, hypervisor, "volume attach private"), "role")?;

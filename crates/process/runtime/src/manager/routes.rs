@@ -351,6 +351,11 @@ async fn list_volumes(
     loop {
         let mut outcome = ask(core.clone(), Call::List(listing.clone())).await;
         listing.after = None;
+        // Nor may it learn which projects exist.
+        if caller.is_confined() && outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound)
+        {
+            outcome = Ok(api::Response::Volumes(Vec::new()));
+        }
         if let Ok(api::Response::Volumes(volumes)) = &mut outcome {
             let last = volumes.last().map(|volume| volume.name.clone());
             volumes.retain(|volume| caller.sees(volume));

@@ -30,7 +30,13 @@ pub enum Map {
     /// Guests can then read old data if etcd has been restored from a copy, or if it later is and those
     /// drives return. It is refused if any drive or gateway that still runs has seen a later map.
     /// If the cluster file has replaced most of the managers, it gives up the old ones too.
-    Confirm,
+    Confirm {
+        /// Give up only those old managers, and no drive.
+        // Keeps the votes of drives that are merely off; there is no gain to measure. Off because the command's
+        // main use is for drives. `status` advises it when managers are lost. See journal/bug-map-confirm.md.
+        #[arg(long)]
+        managers: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -55,8 +61,10 @@ impl Map {
         let client = Client::new(&ClusterFile::find(cluster)?);
         match self {
             Self::Rebuild(rebuild) => rebuild.run(&client),
-            Self::Confirm => {
-                for failure in client.confirm_map()? {
+            Self::Confirm { managers } => {
+                let failures =
+                    if managers { client.confirm_managers() } else { client.confirm_map() };
+                for failure in failures? {
                     eprintln!("One manager has not confirmed it: {failure}");
                 }
                 eprintln!("Confirmed. `holdfast status` says what to do next.");

@@ -182,6 +182,7 @@ pub fn try_every_operation(cluster: Cluster) -> Result<Times> {
     api.ask("showRevision", &[], Value::Null)?;
     api.ask("revocations", &[], Value::Null)?;
     api.ask("confirmMap", &[], Value::Null)?;
+    api.ask("confirmManagers", &[], Value::Null)?;
     api.ask("rebuildMap", &[], json!({"apply": true}))?;
     api.ask("showUpgrade", &[], Value::Null)?;
     api.ask("finishUpgrade", &[], json!({"release": 3}))?;

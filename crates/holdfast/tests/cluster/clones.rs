@@ -142,6 +142,21 @@ fn flattening_goes_on_after_everything_loses_power() -> Result<()> {
 }
 
 #[test]
+fn a_hypervisor_is_given_no_attachment_that_is_to_end_with_a_flattening() -> Result<()> {
+    let (mut cluster, _) = with_image()?;
+    cluster.run("volume clone base@gold copy")?;
+    // So it is sure to be unfinished.
+    cluster.kill(&["gateway1"])?;
+    refused(&mut cluster.command("volume flatten copy --timeout 1s"), "copy")?;
+    let uri = "volume uri copy --timeout 1s";
+    refused(&mut acting_as(&cluster, "hypervisor-gateway1", uri), "only to be flattened")?;
+    refused(&mut cluster.command("volume attach copy --timeout 1s"), "does not answer")?;
+    refused(&mut acting_as(&cluster, "hypervisor-gateway1", uri), "does not answer")?;
+    cluster.start(&["gateway1"])?;
+    cluster.finish()
+}
+
+#[test]
 fn a_clone_that_is_asked_for_while_it_is_flattened_stays_attached() -> Result<()> {
     let (mut cluster, _) = with_image()?;
     cluster.run("volume clone base@gold copy")?;

@@ -1,7 +1,7 @@
 //! Years of running: the managers' machines change, and system disks fill up.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::process::{Child, Stdio};
 
 use anyhow::Result;
@@ -131,6 +131,23 @@ fn a_site_is_renumbered_with_its_etcd_and_then_without() -> Result<()> {
         cluster.start(&["server3"])?;
     }
     cluster.run("wait control-plane --timeout 60s")?;
+    cluster.finish()
+}
+
+#[test]
+fn a_confirmation_fails_if_most_of_the_managers_that_answer_refuse_it() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.kill(&["manager2", "manager3"])?;
+    eventually("one manager to be enough", || cluster.run("map confirm").map(Some))?;
+
+    let mut file = ClusterFile::load(&cluster.dir().join("cluster.toml"))?;
+    let mute_etcd = TcpListener::bind("127.0.0.1:0")?;
+    file.etcd.endpoints = vec![format!("https://{}", mute_etcd.local_addr()?)];
+    let managers = [start_manager(&cluster, &mut file, 1)?, start_manager(&cluster, &mut file, 2)?];
+    let mut confirm = std::process::Command::new(&cluster.spec().program);
+    confirm.arg("--cluster").arg(cluster.dir().join("manager-2.toml")).args(["map", "confirm"]);
+    eventually("both to answer", || Ok(refused(&mut confirm, "2 of the 3 managers").ok()))?;
+    drop(managers);
     cluster.finish()
 }
 

@@ -125,6 +125,7 @@ fn an_old_copy_is_refused_whether_or_not_the_servers_restart() -> Result<()> {
     await_status(&cluster, REFUSED)?;
     let confirmed = shell::attempt(&mut cluster.command("map confirm"))?;
     ensure!(confirmed.code != Some(0), "an operator overruled the drives");
+    ensure!(confirmed.stderr.contains("nothing was confirmed"), "{}", confirmed.stderr);
 
     cluster.cut_everything(1)?;
     cluster.start(&members)?;

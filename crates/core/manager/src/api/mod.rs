@@ -257,6 +257,8 @@ pub enum Request {
     /// Has this one manager use the map although too few drives have confirmed it. Refused if any
     /// drive or gateway has seen a later map.
     ConfirmMap,
+    /// Puts the managers of this one's cluster file in the place of those that are lost. It gives up no drive.
+    GiveUpManagers,
     ShowUpgrade,
     /// Raises the active release, for ever. Refused unless every process is up and speaks it.
     FinishUpgrade(FinishUpgrade),
@@ -464,6 +466,9 @@ pub struct VolumeInfo {
     /// The snapshots that a clone reads through to, nearest first.
     pub parents: Vec<String>,
     pub flattening: bool,
+    /// It was attached only for that, and will be detached afterwards unless an attach is asked for.
+    #[serde(default)]
+    pub attached_to_flatten: bool,
     /// Space is still to come back from a deleted snapshot or a rollback.
     pub merging: bool,
 }

@@ -40,6 +40,9 @@ pub struct Status {
     pub revision: u64,
     /// Whether that map is known to be the current one.
     pub map_current: bool,
+    /// A drive, a gateway or a manager has shown this manager that there has been a later one.
+    #[serde(default)]
+    pub map_outdated: bool,
     pub groups: GroupCounts,
     /// The groups that only an operator's decision, or a missing drive's return, can restart.
     pub stalled_groups: Vec<GroupId>,

@@ -12,6 +12,7 @@ use super::tokens::Token;
 use super::{Step, affected, checks, layers, lookup, projects, snapshots, volumes};
 use crate::Config;
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
+use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Leftovers, Mirror, Record, VolumeRecord};
 
@@ -21,7 +22,7 @@ const MOST_PARENTS: usize = 5;
 pub fn create<'a>(
     view: View<'a>,
     of: &SnapshotName,
-    (new, token): (&NewClone, u64),
+    (new, token, seen): (&NewClone, u64, Option<Revision>),
     config: &Config,
     entropy: u64,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
@@ -33,7 +34,7 @@ pub fn create<'a>(
     let kin = map.volume_named(&new.name).or(map.volume_named(&of.volume));
     let project = new.project.as_ref().or(kin.map(|it| &it.tenancy.project)).cloned();
     if let Some(made) =
-        volumes::made_before(map, (&new.name, project.as_deref().unwrap_or_default()), token)?
+        volumes::made_before(map, (&new.name, project.as_deref().unwrap_or_default()), token, seen)?
     {
         return Ok(Step::Done(made));
     }

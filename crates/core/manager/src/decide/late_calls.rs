@@ -153,6 +153,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::ConfirmMap => vec![Topic::Return],
         // Nothing undoes these, so they are never too late.
         Request::Scrub
+        | Request::GiveUpManagers
         | Request::Job(JobRequest::Advance { .. })
         | Request::FinishUpgrade(_)
         | Request::Revoke { .. }

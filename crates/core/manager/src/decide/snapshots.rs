@@ -22,7 +22,8 @@ const MOST_RUNS: usize = 128;
 /// Of all of one volume's snapshots together, which may share a page.
 const MOST_EXPORTS: usize = 4096;
 const MOST_CLONES_NAMED: usize = 100;
-const ROLLBACKS_REMEMBERED: usize = 16;
+/// Each takes ten bytes in every later change of the volume.
+const ROLLBACKS_REMEMBERED: usize = 256;
 
 pub fn create<'a>(
     map: &'a Mirror,

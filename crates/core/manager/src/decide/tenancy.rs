@@ -71,10 +71,11 @@ pub fn set<'a>(
         if moves { map.put(Record::LastVolume(map.last_volume)) } else { Default::default() };
     // Whoever began a job may have no say in the new project.
     let errand = volume.errand.clone().filter(|it| !moves || it.work.only_tidies());
-    Ok(Step::Edit(counter.and(projects::save_within_quota(
-        map,
-        VolumeRecord { spec, tenancy, errand, ..volume.clone() },
-    )?)))
+    let mut next = VolumeRecord { spec, tenancy, errand, ..volume.clone() };
+    if moves {
+        *next.history.birth = map.birth_to_keep(volume);
+    }
+    Ok(Step::Edit(counter.and(projects::save_within_quota(map, next)?)))
 }
 
 pub fn check_unprotected(volume: &VolumeRecord) -> Result<(), Error> {

@@ -125,7 +125,8 @@ fn at_once(map: &Mirror, volume: VolumeRecord) -> Edit {
 }
 
 pub fn erase(map: &Mirror, volume: &VolumeRecord) -> Edit {
-    let purge = Record::Purge(volume.spec.id, PurgeRecord::of(volume));
+    let purge = PurgeRecord { birth: map.birth_to_keep(volume).into(), ..PurgeRecord::of(volume) };
+    let purge = Record::Purge(volume.spec.id, purge);
     map.delete(Key::Volume(volume.spec.id)).and(map.put(purge)).saved(Saving::Afterwards)
 }
 

@@ -138,6 +138,7 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
         | Activity
         | ShowMapRebuild
         | ConfirmMap
+        | GiveUpManagers
         | ShowUpgrade
         | FinishUpgrade(_)
         | Scrub

@@ -14,9 +14,11 @@ use crate::Config;
 use crate::api::{
     Charge, DEFAULT_PROJECT, Error, ErrorKind, NewLimits, NewVolume, Use, VolumeInfo, VolumeState,
 };
+use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    Deleted, Edit, History, Key, Mirror, Provision, Record, Saving, VolumeRecord, shuffle,
+    Birth, Deleted, Edit, History, Key, Mirror, Provision, Record, Saving, VolumeRecord, Work,
+    shuffle,
 };
 
 const LARGEST_BYTES: u64 = 256 << 40;
@@ -78,7 +80,12 @@ impl<'a> Creation<'a> {
     }
 
     /// Gives the volume if an earlier try has made it. Otherwise ask again once the edit has been tried.
-    pub fn add(&mut self, new: &NewVolume, token: u64) -> Result<Option<&'a VolumeRecord>, Error> {
+    pub fn add(
+        &mut self,
+        new: &NewVolume,
+        token: u64,
+        seen: Option<Revision>,
+    ) -> Result<Option<&'a VolumeRecord>, Error> {
         check_size(new.size_bytes)?;
         check_limits(new.limits)?;
         let token = Token::new(
@@ -87,7 +94,7 @@ impl<'a> Creation<'a> {
         );
         let project =
             projects::find(self.view.map, new.project.as_deref().unwrap_or(DEFAULT_PROJECT))?;
-        let made = made_before(self.view.map, (&new.name, &project.name), token)?;
+        let made = made_before(self.view.map, (&new.name, &project.name), token, seen)?;
         if made.is_none() && self.volumes.iter().all(|other| other.spec.name != new.name) {
             let volume = self.blank(new, token)?;
             projects::check_quota(self.view.map, &project, volume.charge())?;
@@ -165,6 +172,7 @@ pub fn made_before<'a>(
     map: &'a Mirror,
     (name, project): (&str, &str),
     token: Token,
+    seen: Option<Revision>,
 ) -> Result<Option<&'a VolumeRecord>, Error> {
     names::check_new(name)?;
     match map.volume_named(name) {
@@ -174,16 +182,34 @@ pub fn made_before<'a>(
             Err(name_is_taken(name))
         }
         Some(made) => Ok(Some(made)),
-        // A stamp leaves the name out, so this is either a repeat after a rename or a token's second use.
-        None => map.volume_stamped(project, token.stamp).map_or(Ok(None), |made| {
-            let place = if made.trashed.is_some() { "in the trash as" } else { "named" };
-            Err(ErrorKind::Conflict.because(format!(
-                "this token has made the volume {} already, which is now {place} {:?}; draw a new token for another",
-                made.spec.id,
-                made.own_name()
-            )))
-        }),
+        None => check_unspent(map, project, token, seen).map(|()| None),
     }
+}
+
+/// A stamp leaves the name out, so a match is either a repeat after a rename or a token's second use.
+fn check_unspent(
+    map: &Mirror,
+    project: &str,
+    token: Token,
+    seen: Option<Revision>,
+) -> Result<(), Error> {
+    let birth = Birth::of(project, token.stamp);
+    let (id, fate) = if let Some(made) = map.volume_born(birth) {
+        let fate = match (made.tenancy.project == project, &made.trashed) {
+            (false, _) => "is now in another project".to_owned(),
+            (true, Some(_)) => format!("is now in the trash as {:?}", made.own_name()),
+            (true, None) => format!("is now named {:?}", made.own_name()),
+        };
+        (made.spec.id, fate)
+    // A caller that names a revision has either seen the purge, or is refused as too late.
+    } else if let Some(id) = seen.is_none().then(|| map.purged_volume_born(birth)).flatten() {
+        (id, "has been purged".to_owned())
+    } else {
+        return Ok(());
+    };
+    Err(ErrorKind::Conflict.because(format!(
+        "this token has made the volume {id} already, which {fate}; draw a new token for another"
+    )))
 }
 
 pub fn name_is_taken(name: &str) -> Error {
@@ -296,7 +322,11 @@ fn check_limits(limits: RateLimits) -> Result<(), Error> {
 /// Strikes a group from those that still hold a deleted volume's data.
 pub fn purged(map: &Mirror, id: VolumeId, group: GroupId) -> Option<Edit> {
     let mut purge = map.purges.get(&id).filter(|it| it.groups.contains(&group))?.clone();
-    let remembered = map.remember_delete(Deleted { volume: id, groups: purge.groups.clone() });
+    let remembered = map.remember_delete(Deleted {
+        volume: id,
+        groups: purge.groups.clone(),
+        birth: purge.birth,
+    });
     purge.groups.retain(|&other| other != group);
     purge.groups_purged = purge.groups_purged.saturating_add(1);
     let last = purge.groups.is_empty();
@@ -359,6 +389,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
             })
             .collect(),
         flattening: volume.history.flattening,
+        attached_to_flatten: view.map.errand_of(volume) == Some(&Work::Detach),
         merging: layers::is_merging(volume),
     }
 }

@@ -101,7 +101,7 @@ fn examine_council(view: View) -> Option<Problem> {
     let (severity, remedy) = if !council.is_mostly_among(listed) {
         let remedy = "Too few of them are in the file to agree to a change, so commands fail and no group \
              fails over. Put them back, and change fewer at a time. If they are gone for good, start \
-             the new ones and every server, and run `holdfast map confirm`. That also gives up silent drives.";
+             the new ones, and run `holdfast map confirm --managers`.";
         (Severity::Critical, remedy)
     } else {
         let remedy = "The change is made once most of the old managers and most of the new run with the \

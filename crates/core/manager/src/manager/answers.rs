@@ -60,7 +60,13 @@ impl Answers {
 
 /// These say nothing about any volume, and an operator needs them most when managers are missing.
 fn needs_no_majority(request: &Request) -> bool {
-    matches!(request, Request::Status { .. } | Request::ShowRevision | Request::ConfirmMap)
+    matches!(
+        request,
+        Request::Status { .. }
+            | Request::ShowRevision
+            | Request::ConfirmMap
+            | Request::GiveUpManagers
+    )
 }
 
 fn no_majority(consequence: &str) -> Error {

@@ -83,7 +83,7 @@ impl Manager {
                 None => call.check_in_time(self.view(now), &Edit::default()),
             };
             let token = new.token.unwrap_or(self.token_for(&call));
-            let outcome = in_time.and_then(|()| creation.add(new, token)).transpose();
+            let outcome = in_time.and_then(|()| creation.add(new, token, call.seen)).transpose();
             let Some(outcome) = outcome.filter(|_| current) else {
                 batch.push(call);
                 continue;

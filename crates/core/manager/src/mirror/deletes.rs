@@ -7,11 +7,12 @@
 //! or posted on the drives. It is listed only after that, so no map that can still be confirmed has it.
 
 use holdfast_block::{GroupId, VolumeId};
+use holdfast_format::Since;
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::PostedDeletes;
 use serde::{Deserialize, Serialize};
 
-use super::{Edit, Key, Mirror, Record};
+use super::{Birth, Edit, Key, Mirror, Record};
 use crate::etcd::Revision;
 
 /// Each delete rewrites one of these.
@@ -24,6 +25,7 @@ const MOST_IN_EACH: usize = 4096;
 pub struct Deleted {
     pub volume: VolumeId,
     pub groups: Vec<GroupId>,
+    pub birth: Since<3, Option<Birth>>,
 }
 
 impl Deleted {

@@ -348,6 +348,7 @@ impl Mirror {
         self.trash.extend(volume.trash_ids());
         self.errands.extend(volume.errand.as_ref().map(|_| id));
         self.accounts.enter(&volume);
+        self.volumes_by_birth.extend(volume.births().map(|it| (it, id)));
         self.volumes.insert(id, volume);
     }
 
@@ -359,6 +360,7 @@ impl Mirror {
         self.page_names.remove(&id);
         self.errands.remove(&id);
         self.accounts.strike(&volume);
+        volume.births().into_iter().for_each(|it| _ = self.volumes_by_birth.remove(&(it, id)));
         volume.trash_ids().for_each(|it| _ = self.trash.remove(&it));
         for parent in volume.history.parent_ids() {
             self.readers_by_snapshot.remove(&(parent, id));

@@ -11,8 +11,8 @@ use holdfast_map::{GatewayId, Joint, Source};
 use holdfast_wire::control::{EndedPermits, LayerTask};
 use serde::{Deserialize, Serialize};
 
-use super::Trashed;
 use super::outcomes::Outcomes;
+use super::{Birth, Trashed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -46,6 +46,8 @@ pub struct History {
     pub outcomes: Since<3, Outcomes>,
     /// Every member of its latest joint snapshot, so that a rebuild of the map can tell if it has only some.
     pub last_joint: Since<3, Vec<SnapshotId>>,
+    /// Once it has moved to another project.
+    pub birth: Since<3, Option<Birth>>,
     /// The token of the request that gave the volume its size, if that had one.
     pub grown_by: Since<2, Option<u64>>,
     /// The accepted losses that a clone had suffered when it let go of its parents. Each is a group,

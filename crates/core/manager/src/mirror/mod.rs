@@ -3,6 +3,7 @@
 //! Invariant: it changes only by what etcd has committed, a whole revision at a time, so an
 //! [`Edit`] planned from it either finds the same records in etcd or does nothing.
 
+mod births;
 mod changes;
 mod council;
 mod deletes;
@@ -42,6 +43,7 @@ use holdfast_wire::control::{LayerTask, PostedDeletes, Purge};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
+pub use births::Birth;
 pub use changes::{Aspect, Topic};
 pub use council::{Council, Managers, address_digest};
 pub use deletes::Deleted;
@@ -110,6 +112,7 @@ pub struct Mirror {
     /// The groups that name each drive as a standby.
     standbys_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
     volumes_by_name: BTreeMap<String, VolumeId>,
+    volumes_by_birth: BTreeSet<(Birth, VolumeId)>,
     /// Attached volumes and exports, each with the volume whose record has it.
     served_by_gateway: BTreeMap<(GatewayId, VolumeId), VolumeId>,
     /// Those that have neither started since release 1 nor been removed.

@@ -62,7 +62,6 @@ pub(super) struct Accounts {
 struct Account {
     charge: Charge,
     volumes: BTreeSet<(String, VolumeId)>,
-    by_stamp: BTreeSet<(u64, VolumeId)>,
 }
 
 impl ProjectRecord {
@@ -113,12 +112,6 @@ impl Mirror {
         volumes.into_iter().flatten().filter_map(|(_, id)| self.volumes.get(id))
     }
 
-    /// Whatever it is called now, and even if it is in the trash.
-    pub fn volume_stamped(&self, project: &str, stamp: u64) -> Option<&VolumeRecord> {
-        let stamps = &self.accounts.by_project.get(project)?.by_stamp;
-        self.volumes.get(&stamps.range((stamp, VolumeId(0))..=(stamp, VolumeId::MAX)).next()?.1)
-    }
-
     pub fn charged_to(&self, project: &str) -> Charge {
         self.accounts.by_project.get(project).map(|it| it.charge).unwrap_or_default()
     }
@@ -150,14 +143,12 @@ impl Accounts {
     pub fn enter(&mut self, volume: &VolumeRecord) {
         let account = self.by_project.entry(volume.tenancy.project.clone()).or_default();
         account.charge = account.charge.plus(volume.charge());
-        account.by_stamp.insert((volume.token, volume.spec.id));
         account.volumes.insert((volume.spec.name.clone(), volume.spec.id));
     }
 
     pub fn strike(&mut self, volume: &VolumeRecord) {
         let account = self.by_project.get_mut(&volume.tenancy.project).expect("it was entered");
         account.charge = account.charge.beyond(volume.charge());
-        account.by_stamp.remove(&(volume.token, volume.spec.id));
         account.volumes.remove(&(volume.spec.name.clone(), volume.spec.id));
         if account.volumes.is_empty() {
             self.by_project.remove(&volume.tenancy.project);

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{
-    Council, Deleted, Electorate, Errand, History, Intent, Notices, Orphans, ProjectRecord,
+    Birth, Council, Deleted, Electorate, Errand, History, Intent, Notices, Orphans, ProjectRecord,
     SnapshotId, Tenancy, Trashed,
 };
 
@@ -197,6 +197,7 @@ pub struct PurgeRecord {
     pub groups_purged: usize,
     /// The snapshots that it read through to, if it was a clone.
     pub parents: Vec<SnapshotId>,
+    pub birth: Since<3, Option<Birth>>,
 }
 
 impl DriveRecord {
@@ -255,6 +256,7 @@ impl PurgeRecord {
             groups: volume.spec.groups.clone(),
             groups_purged: 0,
             parents: volume.history.parent_ids().collect(),
+            birth: volume.history.birth,
         }
     }
 }

@@ -229,10 +229,8 @@ fn a_change_ends_wherever_the_managers_restart_or_etcd_is_lost() {
     }
 }
 
-/// The operator means to give up only the managers, but one server of three then vouches for the map.
 #[test]
-#[should_panic(expected = "the silent drives have lost their votes")]
-fn known_bug_giving_up_lost_managers_gives_up_silent_drives_too() {
+fn giving_up_lost_managers_gives_up_no_silent_drive() {
     let mut world = with_a_volume();
     set_up(&mut world, |server| server == 0);
     restart_managers(&mut world);
@@ -241,7 +239,15 @@ fn known_bug_giving_up_lost_managers_gives_up_silent_drives_too() {
     restart_managers(&mut world);
     replace_every_machine(&mut world);
     world.run(10);
-    world.call(0, Request::ConfirmMap).unwrap();
+    world.call(0, Request::GiveUpManagers).unwrap_err();
     world.run(2);
     assert!(world.call(0, show()).is_err(), "the silent drives have lost their votes");
+
+    set_up(&mut world, |server| server < 2);
+    world.run(10);
+    assert_says(&world.status(0), "holdfast map confirm --managers");
+    let voters = world.etcd.entries["holdfast/electorate"].clone();
+    world.call(0, Request::GiveUpManagers).unwrap();
+    world.volume(1, show());
+    assert_eq!(world.etcd.entries["holdfast/electorate"].value, voters.value);
 }

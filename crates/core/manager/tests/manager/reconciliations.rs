@@ -75,6 +75,25 @@ fn a_loss_brings_no_deleted_volume_back_even_if_the_map_is_rebuilt_before_and_af
     }
 }
 
+/// Release 1 listed no deletes, and the list holds only so many.
+#[test]
+#[should_panic(expected = "the deleted volume is back")]
+fn known_bug_an_unlisted_delete_is_undone_by_a_loss_and_a_rebuild() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", 1 << 20, 1));
+    let gone = world.volume(0, create("gone", 1 << 20, 1));
+    let old_copy = (world.catalogs.entries.clone(), world.catalogs.fences.clone());
+    delete(&mut world, &gone);
+    world.etcd.entries.retain(|key, _| !key.starts_with("holdfast/deleted/"));
+    restart_managers(&mut world);
+    world.run_until_healthy(30);
+    leave_one_drive(&mut world, false);
+    (world.catalogs.entries, world.catalogs.fences) = old_copy;
+    lose_every_group(&mut world);
+    rebuild_the_map(&mut world);
+    assert_eq!(names(&mut world), ["db"], "the deleted volume is back");
+}
+
 #[test]
 fn managers_that_did_not_see_the_loss_accepted_erase_it_too() {
     let (mut world, gone) = with_a_missed_delete(|_| {});

@@ -166,6 +166,12 @@ impl Client {
         // A hypervisor cannot ask for anything. It uses what an administrator gave it.
         let holds = from.is_none() && volume.gateway.as_ref() == Some(&here);
         // A flattening ends the attachment that it made, unless the managers hear that it is wanted.
+        if volume.attached_to_flatten && volume.clients == 0 && !self.may_attach() {
+            return Err(ErrorKind::Conflict.because(format!(
+                "{name} is attached only to be flattened, and will then be detached; have an administrator \
+                 run `holdfast volume attach {name}`"
+            )));
+        }
         let will_stay = holds && !(volume.flattening && self.may_attach());
         if own.is_some() && volume.unfinished.is_none() && (will_stay || self.is_hypervisor()) {
             // This stops any earlier delete or detach that is still on its way. A guest can start without it.

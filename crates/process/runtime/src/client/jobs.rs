@@ -20,11 +20,11 @@ impl Client {
     }
 
     pub fn show_job(&self, id: &str) -> Result<JobInfo, Error> {
-        self.call(&Call::get(path(id, "")))
+        self.call(&Call::get(path(id, ""))).map(JobInfo::with_true_state)
     }
 
     pub fn cancel_job(&self, id: &str) -> Result<JobInfo, Error> {
-        self.change(&Call::post(path(id, "/cancel"), &()))
+        self.change(&Call::post(path(id, "/cancel"), &())).map(JobInfo::with_true_state)
     }
 
     /// The job once it has ended, or as it is when time runs out. `observe` sees it on the way.
@@ -42,7 +42,7 @@ impl Client {
     }
 
     pub(super) fn begin_job(&self, volume: &str, job: &NewJob) -> Result<JobInfo, Error> {
-        self.change(&Call::post(volume_path(volume, "/jobs"), job))
+        self.change(&Call::post(volume_path(volume, "/jobs"), job)).map(JobInfo::with_true_state)
     }
 
     /// `job` makes a delete or a rollback of this attached volume, with or without force.
@@ -75,7 +75,8 @@ impl Client {
         job = self.watch_job(job, timeout, |_| {}).map_err(may_go_on)?;
         if job.state == JobState::Running {
             let afresh = Self { seen: None, subject: None, ..self.clone() };
-            job = afresh.add(&Call::post(path(&id, "/cancel"), &())).map_err(may_go_on)?;
+            let cancelled = afresh.add(&Call::post(path(&id, "/cancel"), &()));
+            job = cancelled.map(JobInfo::with_true_state).map_err(may_go_on)?;
         }
         if job.state == JobState::Done {
             return Ok(());

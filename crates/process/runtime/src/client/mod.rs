@@ -6,6 +6,7 @@
 mod attachments;
 mod changes;
 mod clock;
+mod confirmations;
 mod connector;
 mod credentials;
 mod jobs;
@@ -263,14 +264,6 @@ impl Client {
         self.send(self.managers[0], &Call::get("revocations"), timeout).ok()?.ok()
     }
 
-    /// Gives the failures of the managers that did not do it. An error if none did.
-    pub fn confirm_map(&self) -> Result<Vec<Error>, Error> {
-        // Only `status` shows the revision of a map that is not confirmed.
-        let statuses = self.ask_all::<Status>(&Call::get("status?fresh=false"))?.found;
-        let seen = statuses.iter().map(|it| it.revision).max();
-        Ok(self.ask_all::<IgnoredAny>(&Call { seen, ..Call::post("map/confirm", &()) })?.failures)
-    }
-
     pub fn start_scrub(&self) -> Result<u64, Error> {
         self.add(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
     }
@@ -323,18 +316,27 @@ impl Client {
         std::mem::replace(&mut self.chosen.lock().expect("no panic under this lock"), manager)
     }
 
+    /// What [`Self::send`] gives for every manager.
+    fn ask_each<T: DeserializeOwned + Send>(
+        &self,
+        call: &Call,
+    ) -> Vec<Result<Result<T, Error>, Error>> {
+        thread::scope(|scope| {
+            let ask = |&manager| scope.spawn(move || self.send(manager, call, CALL_TIMEOUT));
+            let asking = Vec::from_iter(self.managers.iter().map(ask));
+            asking.into_iter().map(|it| it.join().expect("it does not panic")).collect()
+        })
+    }
+
     /// Fails only if none answers.
     fn ask_all<T: DeserializeOwned + Send>(&self, call: &Call) -> Result<Gathered<Vec<T>>, Error> {
         let (mut found, mut failures) = (Vec::new(), Vec::new());
-        thread::scope(|scope| {
-            let ask = |&manager| scope.spawn(move || self.send(manager, call, CALL_TIMEOUT)?);
-            for asking in self.managers.iter().map(ask).collect::<Vec<_>>() {
-                match asking.join().expect("it does not panic") {
-                    Ok(answer) => found.push(answer),
-                    Err(error) => failures.push(error),
-                }
+        for outcome in self.ask_each(call) {
+            match outcome.flatten() {
+                Ok(answer) => found.push(answer),
+                Err(error) => failures.push(error),
             }
-        });
+        }
         if found.is_empty() {
             Err(failures.swap_remove(0))
         } else {

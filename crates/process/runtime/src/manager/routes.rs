@@ -140,6 +140,10 @@ fn cluster(api: &mut Routes) {
     let summary = "Have this manager use the map although too few drives have confirmed it";
     api.add("POST /v1/map/confirm", "confirmMap", summary, confirm)
         .gives::<Done>();
+    let give_up = |core| call(core, Call::GiveUpManagers);
+    let summary = "Put the managers of this one's cluster file in the place of those that are lost";
+    api.add("POST /v1/map/confirm/managers", "confirmManagers", summary, give_up)
+        .gives::<Done>();
 }
 
 #[rustfmt::skip]

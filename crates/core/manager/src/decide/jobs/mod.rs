@@ -10,6 +10,7 @@ mod progress;
 use std::ops::Bound;
 
 use holdfast_block::VolumeId;
+use holdfast_format::Release;
 
 pub use self::endings::note_endings;
 pub use self::id::{Aim, JobId};
@@ -40,7 +41,7 @@ pub fn decide(
                 job if job.state == JobState::Unknown && was_running => {
                     Response::Job(JobInfo { state: JobState::Cancelled, ..job })
                 }
-                job => Response::Job(job),
+                job => answer(view.map, job),
             }));
         }
         JobRequest::Advance { id } => {
@@ -51,7 +52,16 @@ pub fn decide(
             notices::begin_removal(view, place, seen)?.map(JobId::Remove)
         }
     };
-    Ok(step.map(|id| Response::Job(describe(view, &id))))
+    Ok(step.map(|id| answer(view.map, describe(view, &id))))
+}
+
+fn answer(map: &Mirror, job: JobInfo) -> Response {
+    Response::Job(match job.state {
+        JobState::Unknown if map.active_release() < Release::THREE => {
+            JobInfo { state: JobState::Cancelled, is_unknown: true, ..job }
+        }
+        _ => job,
+    })
 }
 
 fn parse(id: &str) -> Result<JobId, Error> {

@@ -75,6 +75,7 @@ pub fn describe(view: View, id: &JobId) -> JobInfo {
         place,
         project,
         state,
+        is_unknown: false,
         waiting_for,
     }
 }

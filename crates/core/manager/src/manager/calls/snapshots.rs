@@ -48,10 +48,14 @@ pub fn decide(
         Request::EndExport { snapshot, id } => {
             snapshots::unexport(map, snapshot, Some(*id))?.map(snapshot_shown)
         }
-        Request::Clone { snapshot, clone } => {
-            clones::create(view, snapshot, (clone, clone.token.unwrap_or(drawn)), config, drawn)?
-                .map(shown)
-        }
+        Request::Clone { snapshot, clone } => clones::create(
+            view,
+            snapshot,
+            (clone, clone.token.unwrap_or(drawn), call.seen),
+            config,
+            drawn,
+        )?
+        .map(shown),
         Request::CancelFlatten { name } => {
             clones::cancel_flattening(view, lookup::volume(map, name)?)?.map(shown)
         }

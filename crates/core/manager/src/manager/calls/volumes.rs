@@ -16,7 +16,7 @@ pub fn decide(
     Ok(match &mut call.request {
         Request::Create(new) => {
             let mut creation = volumes::Creation::new(view, 1, config, drawn);
-            match creation.add(new, new.token.unwrap_or(drawn))? {
+            match creation.add(new, new.token.unwrap_or(drawn), call.seen)? {
                 Some(made) => Step::Done(shown(made)),
                 None => Step::Edit(creation.into_edit()),
             }

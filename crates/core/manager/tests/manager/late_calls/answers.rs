@@ -8,7 +8,7 @@ use crate::attachments::{show, tell};
 use crate::intents::assert_waits;
 use crate::jobs::{self, ask, attached, gateway_makes, of_db};
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
-use crate::snapshots::{clone, delete, run, take, world_with};
+use crate::snapshots::{clone, delete, rollback, run, take, world_with};
 use crate::trash::trash;
 use crate::volumes::{attach, refusal, start, volume_report};
 use crate::world::{World, create};
@@ -57,6 +57,83 @@ fn a_token_makes_one_volume_whatever_becomes_of_its_name() {
         run(&mut world, [trash("other")]);
         assert_eq!(refusal(&mut world, request), ErrorKind::Conflict);
     }
+}
+
+fn purge(name: &str) -> Request {
+    Request::Delete { name: name.into(), id: None, with_snapshots: true }
+}
+
+#[test]
+fn a_token_outlasts_a_move_a_purge_and_a_rebuild_of_the_map() {
+    for (request, moves) in [(create("new", SIZE, 5), true), (clone("db@s", "new"), false)] {
+        let mut world = world_with("db");
+        run(&mut world, [take("db@s"), request.clone(), new_project("acme")]);
+        rename(&mut world, "new", "other");
+        if moves {
+            let settings = VolumeSettings { project: Some("acme".into()), ..Default::default() };
+            run(&mut world, [Request::Set { name: "other".into(), settings }]);
+            assert_eq!(refusal(&mut world, request.clone()), ErrorKind::Conflict);
+        }
+        world.servers[0].up = false;
+        run(&mut world, [purge("other")]);
+        assert_eq!(refusal(&mut world, request.clone()), ErrorKind::Conflict);
+        world.servers[0].up = true;
+        world.run(20);
+        assert_eq!(world.status(0).purging_volumes, 0);
+        lose_etcd_and_managers(&mut world);
+        rebuild(&mut world, 0, APPLY);
+        world.run_until_healthy(30);
+        assert_eq!(refusal(&mut world, request.clone()), ErrorKind::Conflict);
+        // Cinder's driver makes its tokens from names. A caller that has seen the purge is not repeating itself.
+        let seen = super::revision(&mut world);
+        world.call_as_of(0, request, seen).unwrap();
+    }
+}
+
+fn new_project(name: &str) -> Request {
+    let (name, quota) = (name.into(), Quota::default());
+    Request::Project(ProjectRequest::Create(NewProject {
+        name,
+        quota,
+        trash_seconds: None,
+        token: None,
+    }))
+}
+
+#[test]
+fn one_projects_token_is_nothing_to_another() {
+    let mut world = world_with("db");
+    let Request::Create(new) = create("new", SIZE, 5) else { unreachable!() };
+    let in_acme = Request::Create(NewVolume { project: Some("acme".into()), ..new.clone() });
+    run(&mut world, [new_project("acme"), Request::Create(new), purge("new"), in_acme]);
+}
+
+fn repeat_a_rollback_after(others: u64) {
+    let mut world = world_with("db");
+    run(&mut world, [take("db@s")]);
+    (0..=others).for_each(|token| drop(world.volume(0, rollback("db@s", token))));
+    let before = show(&mut world).generation;
+    assert_eq!(world.volume(0, rollback("db@s", 0)).generation, before, "it was made again");
+}
+
+#[test]
+fn a_rollbacks_token_outlasts_hundreds_more() {
+    repeat_a_rollback_after(255);
+}
+
+/// No record can keep every token. A repeat with `holdfast-seen` is refused however late it is.
+#[test]
+#[should_panic(expected = "it was made again")]
+fn known_bug_a_token_is_forgotten_in_the_end() {
+    repeat_a_rollback_after(256);
+}
+
+#[test]
+fn release_2_is_told_of_no_state_of_a_job_that_it_cannot_read() {
+    let mut world = crate::unfinished::amid_an_upgrade();
+    let id = format!("delete:{}", world.volume(0, create("new", SIZE, 1)).id);
+    let job = ask(&mut world, JobRequest::Show { id });
+    assert_eq!((job.state, job.with_true_state().state), (JobState::Cancelled, JobState::Unknown));
 }
 
 #[test]

@@ -73,6 +73,7 @@ pub fn kind_of(request: &Request) -> Option<u64> {
         // These are about drives and the map, and the servers here only pretend.
         RebuildMap(_)
         | ConfirmMap
+        | GiveUpManagers
         | FinishUpgrade(_)
         | Scrub
         | Drain { .. }

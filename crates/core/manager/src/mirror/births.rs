@@ -1,0 +1,46 @@
+//! Finding the volume that a request has made, whatever has become of it.
+//!
+//! Invariant: only a request for the same project can find it, so no project's tokens bear on another's.
+
+use holdfast_block::VolumeId;
+use holdfast_format::Release;
+use serde::{Deserialize, Serialize};
+
+use super::{Mirror, ProjectRecord, VolumeRecord, shuffle};
+
+/// A digest of a creation's stamp and its project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Birth(u64);
+
+impl Birth {
+    pub fn of(project: &str, stamp: u64) -> Self {
+        Self(shuffle(stamp, ProjectRecord::slot(project)))
+    }
+}
+
+impl VolumeRecord {
+    /// Its true one, and as if it had been made where it is now. A clone's request need not name a project.
+    pub(super) fn births(&self) -> [Birth; 2] {
+        let here = Birth::of(&self.tenancy.project, self.token);
+        [self.history.birth.unwrap_or(here), here]
+    }
+}
+
+impl Mirror {
+    /// For a volume that is about to leave its project. `None` until release 3 is active.
+    pub fn birth_to_keep(&self, volume: &VolumeRecord) -> Option<Birth> {
+        (self.active_release() >= Release::THREE).then(|| volume.births()[0])
+    }
+
+    pub fn volume_born(&self, birth: Birth) -> Option<&VolumeRecord> {
+        let mut found = self.volumes_by_birth.range((birth, VolumeId(0))..=(birth, VolumeId::MAX));
+        self.volumes.get(&found.next()?.1)
+    }
+
+    /// Among those that are being erased, and the latest that have been.
+    pub fn purged_volume_born(&self, birth: Birth) -> Option<VolumeId> {
+        let erasing = self.purges.iter().map(|(&id, it)| (id, *it.birth));
+        let erased = self.deleted.values().flatten().map(|it| (it.volume, *it.birth));
+        erasing.chain(erased).find(|it| it.1 == Some(birth)).map(|it| it.0)
+    }
+}

@@ -11,7 +11,8 @@ use holdfast_map::{Endpoint, Move};
 use holdfast_wire::control::{self, FromManager, LaneReport, ToManager, VolumeReport};
 
 use self::draw::{Dice, KINDS, draw, kind_of};
-use self::judge::Judge;
+use self::judge::{Judge, serial_of};
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::volumes::{lane, start, volume_report};
 use crate::world::{ManagerNode, World};
 
@@ -51,6 +52,7 @@ fn two_random_operators_destroy_only_what_they_meant_to() {
         let (judge, operators, late) = Default::default();
         let mut run = Run { world, dice: Dice(seed), judge, operators, late, successes };
         (0..TICKS).for_each(|tick| run.tick(tick));
+        run.conclude();
         successes = run.successes;
     }
     assert_eq!(successes, (0..KINDS).collect(), "some kind of request never succeeded");
@@ -66,8 +68,27 @@ impl Run {
             self.send(order);
         }
         self.world.tick();
+        self.judge_commits();
+    }
+
+    fn judge_commits(&mut self) {
         let commits = self.world.managers[0].commits.replace(Vec::new());
         commits.into_iter().flatten().for_each(|it| self.judge.check(it));
+    }
+
+    /// The faults end. All that has been ordered must then come to rest, and be on the drives.
+    fn conclude(&mut self) {
+        self.world.managers[1..].fill_with(|| ManagerNode::new(self.world.now));
+        self.world.run(20);
+        self.judge_commits();
+        self.judge.check_successes();
+        let unsaved = self.world.etcd.entries.keys().find(|it| it.contains("intents/"));
+        assert_eq!(unsaved, None, "a change is never saved");
+        lose_etcd_and_managers(&mut self.world);
+        assert_eq!(rebuild(&mut self.world, 0, APPLY).state, MapRebuildState::Done);
+        self.world.run_until_healthy(30);
+        let (core, now) = (&self.world.managers[0].core, self.world.now);
+        self.judge.check_rebuilt(&core.volumes(now), &core.projects(now));
     }
 
     /// The first is spared, since the judge watches through it. The last has a wrong date.
@@ -139,7 +160,8 @@ impl Run {
         // A try is held up, and its operator may or may not try again meanwhile.
         let is_late = self.dice.below(2) == 0;
         if is_late {
-            self.late.insert((tick + self.dice.below(150), order));
+            let most = if self.dice.below(8) == 0 { 3000 } else { 150 };
+            self.late.insert((tick + self.dice.below(most), order));
         }
         if !is_late || self.dice.below(3) == 0 {
             self.operators[operator] = Some((self.send(order), tick));
@@ -148,6 +170,11 @@ impl Run {
 
     fn send(&mut self, order: usize) -> Try {
         let (Order { request, seen }, manager) = (&self.judge.orders[order], self.dice.below(3));
-        Try { order, call: self.world.ask_as_of(manager as usize, request.clone(), *seen) }
+        // Its token alone must keep a creation from acting twice.
+        let call = match serial_of(request).filter(|_| order.is_multiple_of(2)) {
+            Some(_) => self.world.ask(manager as usize, request.clone()),
+            None => self.world.ask_as_of(manager as usize, request.clone(), *seen),
+        };
+        Try { order, call }
     }
 }

@@ -23,6 +23,8 @@ pub struct Judge {
     lives: BTreeMap<VolumeId, Life>,
     /// Each request that makes a volume gives it a serial number of its own.
     serials: BTreeSet<String>,
+    /// The orders whose operators were told that they had succeeded.
+    succeeded: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -33,6 +35,9 @@ struct Life {
     changed: Revision,
     /// Each order that has cancelled its delete, and a revision from after it succeeded.
     cancels: Vec<(usize, Revision)>,
+    /// When it was last in the trash, or else live.
+    last_trashed: Revision,
+    last_live: Revision,
 }
 
 pub fn is_trashed(volume: &VolumeInfo) -> bool {
@@ -56,6 +61,14 @@ fn harm_of(request: &Request) -> Option<(Harm, u32, bool)> {
     })
 }
 
+pub fn serial_of(request: &Request) -> Option<&String> {
+    match request {
+        Request::Create(new) => new.serial.as_ref(),
+        Request::Clone { clone, .. } => clone.serial.as_ref(),
+        _ => None,
+    }
+}
+
 fn purges(request: &Request, volume: VolumeId) -> bool {
     match request {
         Request::Delete { id: Some(id), .. }
@@ -73,11 +86,61 @@ impl Judge {
     }
 
     pub fn note_success(&mut self, order: usize, revision: Revision) {
+        self.succeeded.insert(order);
         if let Request::Job(JobRequest::Cancel { id }) = &self.orders[order].request
             && let Some(volume) = id.strip_prefix("delete:")
         {
             self.lives.entry(volume.parse().unwrap()).or_default().cancels.push((order, revision));
         }
+    }
+
+    /// What each caller was told has been so at some time since it looked.
+    pub fn check_successes(&self) {
+        for Order { request, seen } in self.succeeded.iter().map(|&it| &self.orders[it]) {
+            let was_true = match request {
+                Request::Delete { id: Some(id), .. }
+                | Request::MoveToTrash { id: Some(id), .. } => {
+                    self.volume(*id).is_none() || self.lives[id].last_trashed >= *seen
+                }
+                Request::Trash(TrashRequest::Undelete { id, .. }) => {
+                    self.lives[&id.parse().unwrap()].last_live >= *seen
+                }
+                _ => serial_of(request).is_none_or(|it| self.serials.contains(it)),
+            };
+            assert!(was_true, "{request:?} succeeded and did nothing");
+        }
+    }
+
+    pub fn check_rebuilt(&self, volumes: &[VolumeInfo], projects: &[ProjectInfo]) {
+        let of_volume = |it: &VolumeInfo| {
+            let VolumeInfo { id, name, project, labels, protected, size_bytes, .. } = it;
+            let VolumeInfo {
+                limits,
+                serial,
+                gateway,
+                snapshots,
+                schedules,
+                parents,
+                unfinished,
+                ..
+            } = it;
+            format!(
+                "{id} {name} {project} {labels:?} {protected} {size_bytes} {limits:?} {serial} {gateway:?} \
+                 {snapshots} {schedules:?} {parents:?} {unfinished:?}"
+            )
+        };
+        let of_project = |it: &ProjectInfo| format!("{} {:?} {:?}", it.id, it.quota, it.charged);
+        let all = |volumes: &[VolumeInfo], projects: &[ProjectInfo]| {
+            BTreeSet::from_iter(
+                volumes.iter().map(of_volume).chain(projects.iter().map(of_project)),
+            )
+        };
+        let (before, after) = (all(&self.now.volumes, &self.now.projects), all(volumes, projects));
+        assert_eq!(
+            Vec::from_iter(&before - &after),
+            Vec::from_iter(&after - &before),
+            "the rebuilt map differs"
+        );
     }
 
     pub fn check(&mut self, commit: Commit) {
@@ -95,6 +158,9 @@ impl Judge {
                 projects.iter().any(|it| it.name == volume.project),
                 "{volume:?} has no project"
             );
+            let life = self.lives.entry(volume.id).or_default();
+            *if is_trashed(volume) { &mut life.last_trashed } else { &mut life.last_live } =
+                self.now.revision;
             let is_new = before.volumes.iter().all(|it| it.id != volume.id);
             assert!(
                 !is_new || self.serials.insert(volume.serial.clone()),

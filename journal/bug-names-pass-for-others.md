@@ -16,7 +16,8 @@ same numbers, whatever the punctuation and leading zeros. A pair that release 1 
 | Check only in the server's command line | It does not know the other racks. |
 
 Two servers that bring two spellings at once cannot both start, because a new drive is recorded before it counts its first start. Two *old* servers that are both given a new rack's name in the same
-few milliseconds can, and `status` then names the pair. Letters of different scripts that look alike are not noticed.
+few milliseconds can, and `status` then names the pair. Cyrillic and Greek letters count as the Latin ones that their capitals look like (`a_letter_of_another_script`).
+Unicode's own table of confusables would be too wide, since it is made for security and we refuse a server on its word.
 
 ## `remove --drive SERVER:SLOT` after a swap
 

@@ -12,7 +12,16 @@ use crate::api::{Duty, PlaceKind};
 use crate::fleet::View;
 use crate::mirror::{DriveRecord, Mirror};
 
-/// Its letters in lower case, and its numbers without leading zeros. Only numbers are kept apart, since
+/// Cyrillic and Greek capitals, and the Latin ones that they look like. No two of one script share a twin.
+const TWINS: [(&str, &str); 2] =
+    [("АВЕКМНОРСТХІЈЅ", "ABEKMHOPCTXIJS"), ("ΑΒΕΖΗΙΚΜΝΟΡΤΥΧ", "ABEZHIKMNOPTYX")];
+
+fn latin_twin(capital: char) -> char {
+    let mut pairs = TWINS.iter().flat_map(|(other, latin)| other.chars().zip(latin.chars()));
+    pairs.find(|it| it.0 == capital).map_or(capital, |it| it.1)
+}
+
+/// Its letters in lower case, in Latin if they look so, and its numbers without leading zeros. Only numbers are kept apart, since
 /// `r1-11` is not `r11-1`.
 pub fn plain(name: &str) -> String {
     let (mut plain, chars) = (String::new(), Vec::from_iter(name.chars()));
@@ -21,9 +30,9 @@ pub fn plain(name: &str) -> String {
             plain.push('#');
             plain.extend(run.iter().skip_while(|&&digit| digit == '0'));
         } else {
-            plain.extend(
-                run.iter().filter(|it| it.is_alphanumeric()).flat_map(|it| it.to_lowercase()),
-            );
+            let capitals =
+                run.iter().filter(|it| it.is_alphanumeric()).flat_map(|it| it.to_uppercase());
+            plain.extend(capitals.map(latin_twin).flat_map(char::to_lowercase));
         }
     }
     plain

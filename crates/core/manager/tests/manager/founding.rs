@@ -146,3 +146,15 @@ fn a_hole_that_an_earlier_founding_left_is_filled() {
     world.run(60);
     assert!(world.groups().iter().zip(0..).all(|(group, number)| group.id.0 == number));
 }
+
+/// Nothing that runs has seen the old map. Once its drives return, what was stored on the new ones must be given up.
+#[test]
+#[should_panic(expected = "a second cluster has been founded")]
+fn known_bug_blank_drives_take_an_emptied_etcd_for_a_new_cluster() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers.iter_mut().for_each(|it| it.up = false);
+    crate::map_rebuild::lose_etcd_and_managers(&mut world);
+    world.servers.extend((3..6).map(|it| crate::server::Server::new(it, it % 3, 1)));
+    world.run(30);
+    assert!(world.groups().is_empty(), "a second cluster has been founded");
+}

@@ -27,6 +27,15 @@ fn only_case_punctuation_and_leading_zeros_are_overlooked() {
 }
 
 #[test]
+fn a_letter_of_another_script_that_looks_the_same_makes_no_other_name() {
+    for name in ["r\u{430}ck1", "RA\u{421}K1", "rac\u{3ba}1"] {
+        assert_eq!(plain_name(name), plain_name("rack1"), "{name:?}");
+    }
+    let racks = ('А'..='Я').map(|letter| plain_name(&format!("стойка {letter}")));
+    assert_eq!(std::collections::BTreeSet::from_iter(racks).len(), 32);
+}
+
+#[test]
 fn a_new_spelling_of_a_rack_gets_no_copies_until_it_is_mended() {
     let mut world = World::healthy(3, 3, 1);
     world.servers.push(server_in(3, "Rack1"));

@@ -154,6 +154,7 @@ fn known_bug_blank_drives_take_an_emptied_etcd_for_a_new_cluster() {
     let mut world = World::healthy(3, 3, 1);
     world.servers.iter_mut().for_each(|it| it.up = false);
     crate::map_rebuild::lose_etcd_and_managers(&mut world);
+    world.catalogs = Default::default();
     world.servers.extend((3..6).map(|it| crate::server::Server::new(it, it % 3, 1)));
     world.run(30);
     assert!(world.groups().is_empty(), "a second cluster has been founded");

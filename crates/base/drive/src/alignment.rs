@@ -6,8 +6,9 @@
 //! Invariant: a drive is refused only on the kernel's word. Where sysfs is missing, it is taken.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use holdfast_block::BLOCK_BYTES;
 
@@ -16,14 +17,39 @@ use crate::{AccessError, sysfs};
 /// The unit of a partition's `start`, whatever the device's sectors are.
 const SYSFS_SECTOR_BYTES: i64 = 512;
 
-/// A file is judged by the devices that its file system is on.
+/// A loop device's file is known by a path, which in another root can lead back to that device.
+const MOST_LOOPS: u32 = 8;
+
+/// A file is judged by the devices that its file system is on, and a loop device by its file too.
 pub(crate) fn check(path: &Path, drive: &File) -> Result<(), AccessError> {
-    let metadata = drive.metadata().map_err(AccessError::during("examine", path))?;
-    if metadata.file_type().is_block_device() {
-        return check_at(path, &sysfs::of_device(metadata.rdev()));
+    check_through(path, drive, MOST_LOOPS)
+}
+
+fn check_through(path: &Path, file: &File, loops_left: u32) -> Result<(), AccessError> {
+    for device in devices_of(file).map_err(AccessError::during("examine", path))? {
+        check_at(path, &device)?;
+        let of_loop =
+            |name| ["loop", "../loop"].iter().find_map(|it| sysfs::setting(&device.join(it), name));
+        let offset = of_loop("offset").and_then(|it| it.parse().ok()).unwrap_or(0_usize);
+        if !offset.is_multiple_of(BLOCK_BYTES) {
+            return Err(AccessError::Misaligned { path: path.into() });
+        }
+        let backing = of_loop("backing_file").and_then(|it| File::open(it).ok());
+        if let Some(backing) = backing.filter(|_| loops_left > 0) {
+            check_through(path, &backing, loops_left - 1)?;
+        }
     }
-    check_at(path, &sysfs::of_device(metadata.dev()))?;
-    sysfs::beneath_btrfs(drive).iter().try_for_each(|device| check_at(path, device))
+    Ok(())
+}
+
+fn devices_of(file: &File) -> io::Result<Vec<PathBuf>> {
+    let metadata = file.metadata()?;
+    if metadata.file_type().is_block_device() {
+        return Ok(vec![sysfs::of_device(metadata.rdev())]);
+    }
+    let upper = sysfs::upper_folder(file).and_then(|it| File::open(it).ok());
+    let file = upper.as_ref().unwrap_or(file);
+    Ok([vec![sysfs::of_device(file.metadata()?.dev())], sysfs::beneath_btrfs(file)].concat())
 }
 
 fn check_at(path: &Path, device: &Path) -> Result<(), AccessError> {

@@ -48,11 +48,23 @@ pub(crate) fn beneath_btrfs(file: &File) -> Vec<PathBuf> {
 
 /// The one device that the table of mounts gives for it.
 fn mounted_btrfs_device(file: &File) -> Option<u64> {
+    let mount = mount_of(file)?;
+    let source = mount.split_once(" - btrfs ")?.1.split(' ').next()?;
+    Some(fs::metadata(source).ok()?.rdev())
+}
+
+/// The folder that takes a file's writes, if it is on an overlay. A container cannot see it.
+pub(crate) fn upper_folder(file: &File) -> Option<PathBuf> {
+    let mount = mount_of(file)?;
+    let mut options = mount.split_once(" - overlay ")?.1.split([' ', ',']);
+    Some(options.find_map(|it| it.strip_prefix("upperdir="))?.replace(r"\040", " ").into())
+}
+
+/// Its line in the table of mounts.
+fn mount_of(file: &File) -> Option<String> {
     let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
     let mount = about.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
     let mounts = fs::read("/proc/self/mountinfo").ok()?;
     let mounts = String::from_utf8_lossy(&mounts);
-    let line = mounts.lines().find(|line| line.split(' ').next() == Some(mount))?;
-    let source = line.split_once(" - btrfs ")?.1.split(' ').next()?;
-    Some(fs::metadata(source).ok()?.rdev())
+    mounts.lines().find(|line| line.split(' ').next() == Some(mount)).map(String::from)
 }

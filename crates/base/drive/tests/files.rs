@@ -475,6 +475,37 @@ fn a_file_is_refused_if_its_file_system_straddles_physical_sectors() {
 }
 
 #[test]
+fn sectors_are_judged_through_overlays_and_loop_devices() {
+    let run = |program, arguments: &[&Path]| {
+        loop_device::run(std::process::Command::new(program).args(arguments));
+    };
+    let (directory, path) = drive_file(Kind::File);
+    let Some(disk) = LoopDevice::attach(&path) else { return };
+    let (partition, mount) = (disk.add_partition(1, 63), directory.path().join("mount"));
+    std::fs::create_dir(&mount).unwrap();
+    run("mkfs.ext4", &[&partition]);
+    run("mount", &[&partition, &mount]);
+    let [lower, upper, work, merged] =
+        ["lower", "up per", "work", "merged"].map(|it| mount.join(it));
+    [&lower, &upper, &work, &merged].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+    let [lower, upper, work] = [&lower, &upper, &work].map(|it| it.display());
+    let options = format!("-olowerdir={lower},upperdir={upper},workdir={work}");
+    run("mount", &["-toverlay".as_ref(), options.as_ref(), "overlay".as_ref(), &merged]);
+    let [overlaid, backing] = [&merged, &mount].map(|it| it.join("drive"));
+    for file in [&overlaid, &backing] {
+        holdfast_drive::create(file, 1 << 16, Kind::File).unwrap();
+    }
+    let looped = LoopDevice::attach(&backing).unwrap();
+    let outcomes = [&overlaid, looped.path()].map(|it| open(it, Kind::Threads).map(drop));
+    drop(looped);
+    run("umount", &["--lazy".as_ref(), &mount]);
+    assert!(
+        outcomes.iter().all(|it| matches!(it, Err(AccessError::Misaligned { .. }))),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
 fn a_file_on_btrfs_is_judged_by_each_of_its_devices() {
     let run = |program, arguments: &[&Path]| {
         loop_device::run(std::process::Command::new(program).args(arguments));

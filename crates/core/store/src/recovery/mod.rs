@@ -27,6 +27,7 @@ use crate::checkpoint::{UpkeepCursors, rewrite_page};
 use crate::compaction::Compactor;
 use crate::disk::layout::SEAL_ADDRESSES;
 use crate::disk::seal::Seal;
+use crate::disk::signpost;
 use crate::disk::superblock::{End, Superblock};
 use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
 use crate::journal::{Fillers, Journal};
@@ -241,6 +242,11 @@ impl Recovery {
                 Need::Nothing(()) => {
                     let recovered =
                         Box::new(replay.finish(&mut self.io, self.ruined, &self.options));
+                    let formatted = recovered.superblock.layout.blocks;
+                    if formatted < self.blocks {
+                        let signpost = [(self.blocks - 1, signpost::encode(formatted))];
+                        self.io.write_blocks(Purpose::WritePages, 0, &signpost);
+                    }
                     Stage::Commit { recovered, is_flushed: self.io.is_idle() }
                 }
             },

@@ -10,6 +10,7 @@ use std::ops::Range;
 use super::Need;
 use crate::disk::layout::{MIN_BLOCKS, SUPERBLOCK_SLOTS};
 use crate::disk::seal::Seal;
+use crate::disk::signpost;
 use crate::disk::superblock::{
     End, FORMAT_VERSION, Found, MARK_ADDRESS, Superblock, format_of, mark,
 };
@@ -23,7 +24,8 @@ const SIGNATURE_BLOCKS: u64 = MARK_ADDRESS;
 enum Reading {
     Nothing,
     Front,
-    Back,
+    /// Of a store of so many blocks.
+    Back(u64),
     /// And after them, the place of a format's mark.
     Signatures,
 }
@@ -83,6 +85,12 @@ impl Search {
         mut fetched: Fetched,
         options: &OpenOptions,
     ) -> Result<Need<Newest>, OpenError> {
+        if let (Reading::Back(end), None) = (self.reading, &self.newest) {
+            let signpost = fetched.last().and_then(|it| signpost::decode(it.as_ref().ok()?));
+            if let Some(earlier) = signpost.filter(|&it| it < end) {
+                return Ok(self.read_back(earlier));
+            }
+        }
         if let Reading::Signatures = self.reading {
             let is_marked = fetched.pop().is_some_and(|it| it.is_ok_and(|it| it[..] == mark()));
             let mut signatures = fetched.iter().map(|it| it.as_ref().is_ok_and(|it| is_zeros(it)));
@@ -106,21 +114,25 @@ impl Search {
             (Reading::Nothing, _) => Ok(self.read(Reading::Front, 0..SUPERBLOCK_SLOTS)),
             (Reading::Front, newest) => {
                 (self.newest, self.front) = (newest, fetched);
-                Ok(self.read(Reading::Back, formatted - SUPERBLOCK_SLOTS..formatted))
+                Ok(self.read_back(formatted))
             }
-            (Reading::Back, newest)
+            (Reading::Back(_), newest)
                 if self.places[0] == Place::Zeros
                     && newest.as_ref().is_none_or(|newest| newest.sessions.is_empty()) =>
             {
                 self.newest = newest;
                 Ok(self.read(Reading::Signatures, SUPERBLOCK_SLOTS..SIGNATURE_BLOCKS + 1))
             }
-            (Reading::Back | Reading::Signatures, Some(newest)) => {
+            (Reading::Back(_) | Reading::Signatures, Some(newest)) => {
                 check_is_ours(&newest, options)?;
                 self.judge(*newest).map(Need::Nothing)
             }
-            (Reading::Back | Reading::Signatures, None) => Err(self.verdict()),
+            (Reading::Back(_) | Reading::Signatures, None) => Err(self.verdict()),
         }
+    }
+
+    fn read_back(&mut self, end: u64) -> Need<Newest> {
+        self.read(Reading::Back(end), end - SUPERBLOCK_SLOTS..end)
     }
 
     fn read(&mut self, reading: Reading, blocks: Range<u64>) -> Need<Newest> {

@@ -230,10 +230,10 @@ mod tests {
         });
     }
 
-    /// Odd seeds have release 3 active.
+    /// In even seeds the upgrade has not been finished.
     #[test]
     fn a_copy_that_has_lost_the_last_write_does_not_settle_anothers_doubt() {
-        keeps_the_promises_in([1, 3], |world, [a, b, c]| {
+        keeps_the_promises(|world, [a, b, c]| {
             harm_the_last_write(
                 world,
                 [(a, Harm::LostWithoutTrace), (b, Harm::RotWithSeals)],

@@ -20,13 +20,7 @@ pub(super) fn only_the_late_third_has_it(
 ) -> Result<(), Failure> {
     // Two drives that lose it without a trace hold what they would if it had never come.
     let harms = [Harm::Rot, Harm::RotWithSeals, Harm::LostWithoutTrace];
-    let drawn = match (harms[world.dice.below(3)], harms[world.dice.below(2)]) {
-        // Release 2's messages cannot say that a doubt comes of damage (docs/limits.md).
-        (first @ Harm::LostWithoutTrace, _) if !world.may_have_finished_the_upgrade() => {
-            [(a, first), (b, Harm::Rot)]
-        }
-        (first, second) => [(a, first), (b, second)],
-    };
+    let drawn = [(a, harms[world.dice.below(3)]), (b, harms[world.dice.below(2)])];
     harm_the_last_write(world, drawn, &[c])?;
     world.read_everything();
     world.run_for(millis(20_000))?;

@@ -51,6 +51,21 @@ pub struct Session {
     pub first: u64,
 }
 
+impl Session {
+    /// The top of a sealing session's id. Release 2's ids are random, so one in 65,536 passes for such a
+    /// session. Its doubts then count for more than they need to.
+    const SEALING: u64 = 0x5EA1;
+
+    pub fn sealing(unique: u64, first: u64) -> Self {
+        Self { id: Self::SEALING << 48 | unique >> 16, first }
+    }
+
+    /// Whether it wrote seals, even if they are all damaged now.
+    pub fn seals(self) -> bool {
+        self.id >> 48 == Self::SEALING
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Superblock {
     /// The one at which it is written.

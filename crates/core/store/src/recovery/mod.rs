@@ -75,6 +75,7 @@ struct Recovered {
     /// That session's first.
     seal: Seal,
     dropped: Dropped,
+    was_sealed: bool,
     /// Durable journal blocks that had to be rebuilt.
     rebuilt: u64,
     /// For the garbled blocks.
@@ -311,7 +312,7 @@ impl Recovered {
     }
 
     fn into_store(self, sync_method: SyncMethod, damaged_superblocks: u64) -> Store {
-        let Self { loaded, superblock, seal, dropped, rebuilt, .. } = self;
+        let Self { loaded, superblock, seal, dropped, was_sealed, rebuilt, .. } = self;
         let Loaded { index, space, pages, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
             release: superblock.release,
@@ -329,6 +330,7 @@ impl Recovered {
             events: VecDeque::new(),
             superblock,
             dropped,
+            was_sealed,
             damage_in_recovery: damaged_superblocks + rebuilt,
         };
         damaged_pages.into_iter().for_each(|page| rewrite_page(&mut state, page));

@@ -217,15 +217,17 @@ impl Replay {
             superblock.owner = Some(owner.clone());
         }
         let unique = [options.entropy, superblock.generation].map(u64::to_le_bytes);
-        let id = superblock.identity.key.of_bytes(unique.as_flattened()).0;
+        let session =
+            Session::sealing(superblock.identity.key.of_bytes(unique.as_flattened()).0, end);
+        let was_sealed = superblock.sessions.last().is_some_and(|last| last.seals());
         superblock.sessions.retain(|session| session.first < end);
         superblock.sessions.truncate(MAX_SESSIONS - 1);
-        superblock.sessions.push(Session { id, first: end });
+        superblock.sessions.push(session);
         superblock.trim_journal(superblock.journal_start);
         let garbled = self.garbled.range(end..).map(|&it| superblock.layout.journal_address(it));
         let fillers = Fillers::new(&superblock.identity, garbled);
         let seal = Seal {
-            session: id,
+            session: session.id,
             generation: superblock.generation,
             end,
             next_end: end,
@@ -233,7 +235,7 @@ impl Replay {
         };
         let has_evidence = self.history_lost || dropped != Dropped::NOTHING;
         let writes = Write::in_order(has_evidence).into();
-        Recovered { loaded, superblock, seal, dropped, rebuilt, fillers, writes }
+        Recovered { loaded, superblock, seal, dropped, was_sealed, rebuilt, fillers, writes }
     }
 
     fn dropped(&self) -> Dropped {

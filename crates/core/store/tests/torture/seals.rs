@@ -87,6 +87,8 @@ fn a_last_write_that_is_damaged_with_its_seal_is_doubted() {
         let last = LastWrite::new(seed);
         for block in [last.record, last.data] {
             assert!(last.reopened(&[block, last.seal], &GARBAGE).store().dropped(GROUP) > 0);
+            let mut rig = last.reopened(&[block, SEAL_ADDRESSES[0], SEAL_ADDRESSES[1]], &GARBAGE);
+            assert!(rig.store().dropped(GROUP) > 0 && rig.store().was_sealed());
         }
     });
 }

@@ -171,7 +171,9 @@ fn trust(client: &Client, groups: &[GroupId]) -> anyhow::Result<()> {
 fn explain_trust(groups: &[GroupId]) {
     eprintln!(
         "One counted copy is left of {}, or an old copy and a witness.\nWhat is left has every \
-         saved write, so nothing is lost, unless a drive was restored from an image.",
+         saved write, so nothing is lost, unless a drive was restored from an image.\nBut where \
+         `holdfast status` says that the last writes are damaged, they may have been saved. This \
+         gives them up, and their blocks then read as older data.",
         some("group", groups)
     );
 }

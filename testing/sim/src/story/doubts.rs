@@ -362,13 +362,15 @@ mod tests {
         Ok(())
     }
 
+    /// The write may have been saved, so only an operator can then go on without it.
     #[test]
     fn a_new_drive_in_the_dead_ones_slot_ends_the_wait() {
         keeps_the_promises(|world, cast| {
             replace_the_awaited_drive(world, cast)?;
-            world.quiesce()?;
-            assert!(!world.excuses.used.contains_key(&Excuse::TailInDoubt));
-            Ok(())
+            world.run_for(millis(20_000))?;
+            assert!(world.group_in_doubt().is_none());
+            assert!(world.doubts_beside_damage(world.first_group().id), "it went on by itself");
+            world.quiesce()
         });
     }
 

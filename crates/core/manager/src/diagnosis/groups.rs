@@ -256,9 +256,9 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::NewestIsDamaged => status.critical(
             stalled("the last writes are damaged on every copy that has them"),
-            "`holdfast trust-survivor` goes on with the intact copy. Those writes were never saved, \
-             so nothing is lost, unless that copy's drive was restored from an image, or the last \
-             writes before a power cut have rotted on every copy.",
+            "`holdfast trust-survivor` goes on without them. If they were saved, and have rotted on \
+             every copy, their blocks then read as older data: have the guests check their files, \
+             or restore those volumes. The same holds if a drive was restored from an image.",
         ),
         Verdict::OldCopyAndWitness => status.critical(
             stalled(

@@ -1,8 +1,8 @@
 //! Writes that a drive dropped when it started, with no seal to say whether they were torn or have rotted.
 //!
 //! Invariant: a group goes on without such a write only if drives that it waited for show that it was never
-//! saved, if its gateway was never told that it was, or on an operator's word. Before release 3, when any cut
-//! could leave doubts, it also does so if no drive is left that could have it.
+//! saved, if its gateway was never told that it was, or on an operator's word. Where a cut alone explains the
+//! doubts, as after a release that wrote no seals, it also does so if no drive is left that could have it.
 
 use holdfast_block::{DriveId, Epoch, Version, VolumeId};
 use holdfast_map::{Claim, GroupRecord};
@@ -131,12 +131,14 @@ fn may_be_saved(record: &GroupRecord, answers: &Answers, write: Version) -> bool
     }
 }
 
-/// Whether it may have rotted with its seal on every drive. One drive's damage never shows that.
+/// Whether it may have rotted with its seal on every drive that is left. One drive's damage never shows that.
 fn may_have_rotted_everywhere(record: &GroupRecord, answers: &Answers, write: Version) -> bool {
     let (doubting, denying) = lacking(record, answers, write);
+    let has_no_more_to_say =
+        |drive| answers.iter().any(|it| it.0 == drive) || record.can_spare_the_tails_of(&[drive]);
     denying.is_empty()
         && doubting.iter().filter(|it| *it.seals).count() > 1
-        && awaited_for(record, write).all(|drive| answers.iter().any(|it| it.0 == drive))
+        && awaited_for(record, write).all(has_no_more_to_say)
 }
 
 /// The drives that it waited for and that lack it: those that doubt it, and the rest but for known old images.

@@ -127,3 +127,12 @@ fn a_write_that_may_have_rotted_with_its_seal_on_every_drive_stalls_the_group() 
     assert_eq!(with_third(&rotten), Verdict::Stalled(Stall::NewestIsDamaged { intact: A }));
     assert_eq!(with_third(&sound), Verdict::Proceed { authority: A });
 }
+
+#[test]
+fn giving_up_the_third_drive_does_not_settle_the_doubts_of_two_damaged_seals() {
+    let (mut record, rotten) = (record(&[A, B, C], &[]), sealing(copy(5, 1)));
+    assert_eq!(judge(&record, &[(A, &rotten), (B, &rotten)]), awaits(C));
+    record.tail_given_up_on.insert(C);
+    let stall = Verdict::Stalled(Stall::NewestIsDamaged { intact: A });
+    assert_eq!(judge(&record, &[(A, &rotten), (B, &rotten)]), stall);
+}

@@ -112,6 +112,15 @@ impl Release {
             .try_for_each(|it| fs::remove_dir_all(self.process_of(it)))?)
     }
 
+    fn reboot_hypervisors(&mut self) -> Result<()> {
+        self.end_guests()?;
+        let reboot =
+            r#"cd "$1"; rm -r memory/*; id=proc/sys/kernel/random/boot_id; cp /$id host/$id"#;
+        shell::script(reboot, [self.cluster.dir()])?;
+        self.has_memory = false;
+        Ok(())
+    }
+
     /// The server that was away stays away.
     fn start(&mut self, roles: &[Role]) -> Result<()> {
         let names =
@@ -277,13 +286,29 @@ fn everything_is_read_back_and_the_server_that_was_away_returns() -> Result<()> 
 #[test]
 fn everything_saved_is_read_back_after_the_hypervisors_have_rebooted() -> Result<()> {
     with_each_release(|release| {
-        release.end_guests()?;
-        let reboot =
-            r#"cd "$1"; rm -r memory/*; id=proc/sys/kernel/random/boot_id; cp /$id host/$id"#;
-        shell::script(reboot, [release.cluster.dir()])?;
-        release.has_memory = false;
+        release.reboot_hypervisors()?;
         release.start_every_role()?;
         release.check_everything()
+    })
+}
+
+/// Those journals have no seals, and no gateway is left to say what was saved. The server that was away
+/// returns, and one that was serving when the power failed never does.
+#[test]
+fn nothing_is_lost_with_a_drive_that_died_in_the_cut() -> Result<()> {
+    with_each_release(|release| {
+        release.reboot_hypervisors()?;
+        let serving = release
+            .cluster
+            .names(|it| it.role == Role::Server && it.name != release.manifest.away)?;
+        release.manifest.away =
+            serving[std::env::var("DEAD").map_or(0, |it| it.parse().unwrap())].clone();
+        release.start_every_role()?;
+        release.await_service()?;
+        release.read_everything()?;
+        let lost = release.cluster.status()?.lost_blocks;
+        ensure!(lost.is_empty(), "blocks are lost: {lost:?}");
+        Ok(())
     })
 }
 

@@ -43,7 +43,7 @@ C, without going by way of A. We had planned eight slots, one for each unsealed 
 
 The trailer is gone, since a seal does its work. A sealed frame that cannot be rebuilt is `HistoryLost`, as it was behind a trailer. A garbled seal beside a frame that was never written raises no doubt: if that drive has lost the frame, it is the one liar that the group allows for.
 
-Rule 5 applies once release 3 is active, which each copy says in its answer. Before that any cut may leave doubts, and one alone must not hold a group up. Where all drives doubt the write, the group stalls for `trust-survivor`, since there may be no record of which block to mark.
+Rule 5 applies to a drive [whose last session sealed](bug-sealed-doubts-are-given-up.md), which each copy says in its answer. After release 2 any cut may leave doubts, and one alone must not hold a group up. Where all drives doubt the write, the group stalls for `trust-survivor`, since there may be no record of which block to mark.
 This falls short of the model in one case. If one drive lacks the write and the other two doubt it, the group goes on. Doubts whose records are gone have no upper end, so a stall would also follow each case in which the third has every write.
 
 Seed 51 of `snapshots` found that a drive which misdirects writes could now lose both front superblocks, which lie near the seals, and pass for a foreign one. A seal found there now counts as damage.

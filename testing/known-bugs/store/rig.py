@@ -245,7 +245,7 @@ def last_write(cluster, uri, tag, faults=None, then=lambda handle: None):
     handle.pwrite(handle.pread(K, 0), 0)
     handle.flush()
     time.sleep(2)
-    # Slow drives widen the 100 ms before the journal's trailer. Paused managers drop no copy for that.
+    # Slow drives keep any later write from following it. Paused managers drop no copy for that.
     for pid in managers:
         os.kill(pid, signal.SIGSTOP)
     for drive in drives:

@@ -301,8 +301,7 @@ fn nothing_is_lost_with_a_drive_that_died_in_the_cut() -> Result<()> {
         let serving = release
             .cluster
             .names(|it| it.role == Role::Server && it.name != release.manifest.away)?;
-        release.manifest.away =
-            serving[std::env::var("DEAD").map_or(0, |it| it.parse().unwrap())].clone();
+        release.manifest.away = serving[0].clone();
         release.start_every_role()?;
         release.await_service()?;
         release.read_everything()?;

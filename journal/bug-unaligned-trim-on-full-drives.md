@@ -12,5 +12,7 @@ Found by a separate model run that looked for stalls.
 
 **The cost.** Two reads of the index for each end, on full drives only. An end that the gateway merges itself, as over a clone's parent, still arrives as a plain write and can be refused.
 
-**What is left.** A separate model run that attacked this kept the drives at the brim, and up to 6 of 600 such trims were still refused. The merges' room is probably spent for a moment.
-Waiting for it could hold up the aligned trims behind for ever, so we did not.
+**What is left.** A separate model run that attacked this kept the drives at the brim, and up to 6 of 600 such trims were still refused. We have read two causes, and traced neither.
+
+- An end that the primary had merged is sent again after a failover as a plain write, so the next primary does not know that it is a trim's. The gateway would have to say so, in a new field. In our last run all 4 refusals came in a round with a kill.
+- The merges' room may be spent for a moment. Waiting for it could hold up the aligned trims behind for ever.

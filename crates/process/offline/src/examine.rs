@@ -56,6 +56,7 @@ pub fn format(
     if force {
         let format = new_format(drive, identity, owner)?;
         claim(drive)?;
+        crate::signatures::erase(drive)?;
         blocking::run(drive, &mut Time(0), format)?;
         return inspect(drive);
     }

@@ -9,6 +9,7 @@ mod claim;
 mod examine;
 pub mod pull_test;
 mod running;
+mod signatures;
 mod untouched;
 
 pub use adopt::adopt;

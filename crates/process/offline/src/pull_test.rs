@@ -12,9 +12,9 @@ use rand::{RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
 
-use crate::Error;
 use crate::claim::claim;
 use crate::examine::ensure_blank;
+use crate::{Error, signatures};
 
 /// At the start of the drive, so that no server takes it for blank.
 const LABEL: &[u8] = b"holdfast pull test";
@@ -56,15 +56,20 @@ impl<'a> Writer<'a> {
         sync_method: SyncMethod,
         force: bool,
     ) -> Result<Self, Error> {
-        ring(drive)?;
-        let mut now = Time(0);
+        let (ring, mut now, mut buffer) = (ring(drive)?, Time(0), Buffer::zeroed(1));
+        buffer[..LABEL.len()].copy_from_slice(LABEL);
+        let is_of_a_test = |block, found: &[u8]| match block {
+            0 => *found == *buffer,
+            _ => place(number_in(found), ring) == block,
+        };
         if force {
             claim(drive)?;
-        } else if !read(drive, &mut now, 0)?.starts_with(LABEL) {
+            signatures::erase(drive)?;
+        } else if !is_of_a_test(0, &read(drive, &mut now, 0)?)
+            || !signatures::are_absent(drive, is_of_a_test)?
+        {
             ensure_blank(drive)?;
         }
-        let mut buffer = Buffer::zeroed(1);
-        buffer[..LABEL.len()].copy_from_slice(LABEL);
         blocking::execute(drive, &mut now, Operation::Write { block: 0, buffer, fua: true })?;
         Ok(Self { drive, sync_method, now, receipt: Receipt { run, writes: 0 } })
     }
@@ -96,7 +101,7 @@ pub fn check(drive: &mut dyn Drive, Receipt { run, writes }: Receipt) -> Result<
     for number in writes.saturating_sub(ring / 2)..writes {
         let is_kept = read(drive, &mut now, place(number, ring)).is_ok_and(|found| {
             // The last receipts may not have left the machine, so a later write can be there.
-            let claims = u64::from_le_bytes(*found.first_chunk().expect("a block is longer"));
+            let claims = number_in(&found);
             let is_due = claims.checked_sub(number).is_some_and(|ahead| ahead % ring == 0);
             is_due && *found == *contents(run, claims)
         });
@@ -125,6 +130,10 @@ fn contents(run: u64, number: u64) -> Buffer {
     random(run, number).fill_bytes(&mut buffer);
     buffer[..8].copy_from_slice(&number.to_le_bytes());
     buffer
+}
+
+fn number_in(block: &[u8]) -> u64 {
+    u64::from_le_bytes(*block.first_chunk().expect("a block is longer"))
 }
 
 fn read(drive: &mut dyn Drive, now: &mut Time, block: u64) -> Result<Buffer, DriveError> {

@@ -17,15 +17,15 @@ The used ring alone is sent again, because `vhost_virtqueue_stop` unmaps it as w
 | Mark at the first change, and tell processes apart by the in-flight region | Chosen. We once [gave that region up](vhost-user.md#unanswered-requests) because it does not migrate, which is the point here. |
 
 **The cost.** One more pass over memory after a kill. A reload can wait ten minutes. A guest whose migration ends while its gateway is away, or in the second before QEMU redials, loses its disk until it is restarted.
-Its memory is still stale then: it is told only by its I/O errors. The used ring's flags now always carry a mark, which drivers ignore. Speed was not measured.
+[It is now also kept from running](bug-stale-guest-runs-on.md). The used ring's flags now always carry a mark, which drivers ignore. Speed was not measured.
 
 A separate model run that tested the fix found that the mark also barred a guest which was paused when it redialled, since its rings never stop. Its mark now goes once QEMU has read the log.
 
 **What is left.** The mark is cleared just before the last ring's stop is answered, and QEMU reads the log just after. A kill between the two goes unnoticed.
 So does one between the stops of two disks of one guest, if the second was idle throughout. Both were only read, and each is a few system calls wide.
 
-**Tests.** `all_memory_is_sent_again_when_a_log_was_lost`, `a_guest_that_arrives_without_its_last_pages_has_lost_its_disk`, and with Linux
-`a_guest_that_leaves_without_its_dirty_log_gets_errors_and_a_reload_waits` and `a_guest_keeps_what_it_read_though_its_gateway_goes_late_in_a_migration`.
+**Tests.** `all_memory_is_sent_again_when_a_log_was_lost`, `a_guest_that_arrives_without_its_last_pages_does_not_run`, and with Linux
+`a_guest_that_leaves_without_its_dirty_log_never_runs_and_a_reload_waits` and `a_guest_keeps_what_it_read_though_its_gateway_goes_late_in_a_migration`.
 The planted bugs are `vhost-lost-log-unnoticed` and `vhost-stale-memory-keeps-its-disk`.
 
 **Tests that changed.** Two fault tests killed the source's gateway and then let the migration end at once, which now rightly costs the guest its disk. They wait for the redial, and demand no error.

@@ -4,8 +4,11 @@ A separate model run that tested guests suspected it, and another showed it with
 
 **The cause.** QEMU [starts a paused guest's rings](bug-stopped-qemu-writes.md) when it redials, and does not stop them to save it. So its count of answers lacks those to the requests that the gateway found, and `virtio_load` refuses the state.
 
-**The fix.** If the guest then offers nothing for half a second, the gateway closes the connection once more, which has QEMU read the count from the ring. To hold those requests back would hang the guest, since its resuming cannot be seen.
+**The fix.** QEMU reads the count from the ring when a connection ends. So when it begins to save a guest that has offered nothing since it redialled, and has had requests, the gateway hangs up in place of its reply to `SET_LOG_BASE`.
+There is no log to lose yet, and `vhost_migration_log` allows for that. If QEMU redials during a save, the requests stay in the rings until the guest shows life.
 
-**The cost.** A running guest that falls idle just then redials twice. A save that begins before the second redial still cannot be loaded.
+Our first fix hung up half a second after the answers. That missed a save which began sooner, and a gateway that returned during one.
 
-**The test** is `a_guest_that_was_answered_while_paused_can_be_loaded`.
+**The cost.** Such a guest's memory may be sent twice. A running guest whose gateway returns during its migration waits until it makes another request, or is seen to change its memory.
+
+**Tests.** `a_guest_that_was_answered_while_paused_can_be_loaded` and `a_paused_guest_whose_gateway_returns_as_it_is_saved_can_be_loaded`.

@@ -86,10 +86,10 @@ impl Migrations {
             "Seed {} passed: {} migrations, {} writes read back, {} confirmed transactions present.",
             self.options.seed, self.count, report.verified_writes, report.confirmed_transactions
         );
-        let lost = report.migrations.iter().filter(|it| it.lost_its_disk).count();
-        if lost > 0 {
+        let stopped = report.migrations.iter().filter(|it| it.was_stopped).count();
+        if stopped > 0 {
             println!(
-                "{lost} ended while the source's gateway was away, so the guest got errors and was booted again."
+                "{stopped} ended while the source's gateway was away, so the destination never ran and the source went on."
             );
         }
         let smooth: Vec<_> =

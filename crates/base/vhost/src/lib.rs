@@ -38,6 +38,8 @@ pub enum Error {
     UnsuitableMemory,
     #[error("shared memory was cut short, or its file system is full")]
     MemoryLost,
+    #[error("QEMU is to count the answers to a guest that may be paused, before it saves that")]
+    MustRecount,
     #[error(transparent)]
     Io(io::Error),
 }

@@ -1,6 +1,7 @@
 //! A device with a client in front of it, and the test in the volume's place.
 
 mod migrations;
+mod queues;
 
 use std::fs::File;
 use std::io::Write;

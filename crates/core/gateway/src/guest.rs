@@ -93,7 +93,8 @@ pub enum Error {
     Damaged,
     #[error(
         "a snapshot is read-only; clone it to write. So is a volume that a client over TCP has, or left \
-         without a goodbye; if that has gone, run `holdfast volume release ID`"
+         without a goodbye; if that has gone, run `holdfast volume release ID`. And of the processes that share a \
+         volume, only one may write once any has had to reconnect; stop the others, and start this one again"
     )]
     ReadOnly,
     #[error("the snapshot to compare with does not exist; see `holdfast snapshot list`")]

@@ -208,6 +208,46 @@ fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
     cluster.finish()
 }
 
+/// An idle QEMU does not redial.
+#[test]
+fn over_tcp_no_second_client_passes_for_an_idle_one_after_a_reload() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = claim_address()?;
+    let gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
+    let (local, data) = (cluster.volume("disk", "--size 8M")?, noise(1, BLOCK));
+    let remote = format!("nbd://{address}/{}", local.export).parse()?;
+    let mut first = connect(&remote)?;
+    save(&mut first, &data)?;
+    for _ in 0..2 {
+        let mut witness = connect(&local)?;
+        gateway.signal(Signal::HUP)?;
+        eventually("the reload", || Ok(witness.flush().is_err().then_some(())))?;
+        connect(&local)?.flush()?;
+        let second = Client::connect(&remote);
+        assert!(matches!(second, Err(client::Error::Refused(_))), "a second client is let in");
+    }
+    assert!(first.flush().is_err(), "it must redial");
+    expect_at(&mut connect(&remote)?, 0, &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_volume_that_came_while_descriptors_were_short_gets_its_sockets_later() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let gateway = cluster.process("gateway1")?.pid.expect("it runs").to_string();
+    connect(&cluster.volume("first", "--size 8M")?)?.flush()?;
+    let limit = |most: &str| {
+        shell::script(r#"prlimit --pid "$1" --nofile="$2":"#, [gateway.as_str(), most])
+    };
+    limit("3")?;
+    cluster.run("volume create disk --size 8M")?;
+    refused(&mut cluster.command("volume uri disk"), "cannot make its socket")?;
+    limit("1024")?;
+    let uri = eventually("the sockets", || cluster.run("volume uri disk").map(Some))?;
+    save(&mut connect(&uri.trim().parse()?)?, &noise(1, BLOCK))?;
+    cluster.finish()
+}
+
 #[test]
 fn over_tcp_a_client_from_before_a_rollback_gets_errors_and_disturbs_nobody() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;

@@ -107,22 +107,19 @@ pub struct Migration {
     /// Of any request, by the guest's clock: during the migration, and for as long before it.
     pub longest_wait_ms: f64,
     pub longest_wait_before_ms: f64,
-    /// It ended while the source's gateway was away, so the guest got errors and was booted again.
-    pub lost_its_disk: bool,
+    /// It ended while the source's gateway was away, so the destination never ran and the source went on.
+    pub was_stopped: bool,
 }
 
 struct Trial<'a> {
     machine: Machine,
     cache: Cache,
-    boots: u32,
     cluster: Cluster,
     plan: &'a Plan,
     rng: Xoshiro256PlusPlus,
     /// The machine's, counted from zero.
     host: usize,
     writes: u64,
-    /// Those from before the guest last booted.
-    earlier_writes: u64,
 }
 
 pub fn run(plan: &Plan) -> Result<Report> {
@@ -138,17 +135,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     }
     let cache = start_checks(&mut machine)?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(plan.seed);
-    let mut trial = Trial {
-        machine,
-        cache,
-        boots: 1,
-        cluster,
-        plan,
-        rng,
-        host: 0,
-        writes: 0,
-        earlier_writes: 0,
-    };
+    let mut trial = Trial { machine, cache, cluster, plan, rng, host: 0, writes: 0 };
 
     let mut report = Report::default();
     for (round, &trouble) in (0..plan.migrations as usize).zip(plan.troubles.iter().cycle()) {
@@ -275,24 +262,24 @@ impl Trial<'_> {
             self.mend(trouble)?;
         }
 
-        let may_lose_disk = (self.plan.frontend, trouble, moment)
+        let may_lack_pages = (self.plan.frontend, trouble, moment)
             == (Frontend::VhostUser, Trouble::SourceGateway, Some(Moment::Ending));
-        let read_both =
-            "for disk in /dev/vd?; do dd if=$disk of=/dev/null count=1 iflag=direct; done";
-        let lost_its_disk = may_lose_disk && destination.run(read_both).is_err();
-        if lost_its_disk {
-            eventually("the gateway to say why the guest gets errors", || {
-                Ok(self.next_hosts_log()?[logged..]
-                    .contains("while its gateway was away")
-                    .then_some(()))
+        // The monitor of a QEMU that is kept waiting does not answer.
+        let was_stopped = may_lack_pages
+            && eventually("the destination to write, or to be stopped", || {
+                let is_stopped = self.next_hosts_log()?[logged..].contains("its gateway was away");
+                let volume = self.cluster.run(&format!("volume show {CHECKED_VOLUME} --json"))?;
+                let holder = serde_json::from_str::<Value>(&volume)?["gateway"].take();
+                Ok((is_stopped || holder == gateway(self.next_host())).then_some(is_stopped))
             })?;
-        }
-        let mut source = std::mem::replace(&mut self.machine, destination);
-        self.host = self.next_host();
-        if lost_its_disk {
-            source.kill()?;
-            self.boot_again()?;
-        }
+        let source = if was_stopped {
+            destination.kill()?;
+            self.machine.monitor().call("cont", json!({}))?;
+            None
+        } else {
+            self.host = self.next_host();
+            Some(std::mem::replace(&mut self.machine, destination))
+        };
         self.cache.check(&mut self.machine)?;
         let longest_wait_ms = self.check_writes()?;
         if moment == Some(Moment::Afterwards) {
@@ -301,9 +288,7 @@ impl Trial<'_> {
             thread::sleep(REDIAL);
             self.check_writes()?;
         }
-        if !lost_its_disk {
-            source.quit()?;
-        }
+        source.into_iter().try_for_each(|mut it| it.quit())?;
         self.await_arrival()?;
         if trouble == Trouble::Snapshot {
             [VOLUME, CHECKED_VOLUME].iter().try_for_each(|it| self.grow(it, round).map(drop))?;
@@ -317,31 +302,13 @@ impl Trial<'_> {
             downtime_ms,
             longest_wait_ms,
             longest_wait_before_ms,
-            lost_its_disk,
+            was_stopped,
         })
     }
 
     fn next_hosts_log(&self) -> Result<String> {
         let file = format!("logs/{}.log", gateway(self.next_host()));
         Ok(fs::read_to_string(self.cluster.dir().join(file))?)
-    }
-
-    /// The database must have every transaction that it had confirmed. The writer starts from nothing.
-    fn boot_again(&mut self) -> Result<()> {
-        self.machine.kill()?;
-        self.machine = eventually("the guest to boot", || {
-            let disks = disks(self.plan, &self.cluster, self.host)?;
-            Machine::boot(&self.plan.image, &self.cluster, &disks).map(Some)
-        })?;
-        (self.boots, self.earlier_writes) = (self.boots + 1, self.writes);
-        if self.plan.database {
-            self.machine.run("recover_database")?;
-            self.ledger()?.check(&self.machine.run("list_transfers")?)?;
-            self.machine.run(&format!("start_load {0} {CLIENTS} {0}", self.boots))?;
-        }
-        self.machine.run("blkdiscard /dev/vdb")?;
-        self.cache = start_checks(&mut self.machine)?;
-        Ok(())
     }
 
     /// Until now it was too slow to finish.
@@ -445,7 +412,7 @@ impl Trial<'_> {
             let Some((writes, wait)) = said.split_once(' ') else {
                 bail!("the guest said `{said}`")
             };
-            self.writes = self.earlier_writes + writes.parse::<u64>()?;
+            self.writes = writes.parse()?;
             longest_wait_ms = f64::max(longest_wait_ms, wait.parse::<f64>()? / 1000.0);
         }
         Ok(longest_wait_ms)

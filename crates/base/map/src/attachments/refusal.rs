@@ -80,7 +80,7 @@ pub enum Refusal {
     #[error(
         "this guest was saved or is migrating, and knows its disk only by a name, which may have been another's. \
          Check that this is its disk, and give it what `holdfast volume qemu-args` or `libvirt-xml` prints now, \
-         as with `virsh managedsave-edit`"
+         as with `virsh managedsave-edit`. For a migration from another host, add `--from ID` to the offer instead"
     )]
     ArrivesByName,
     #[error("the gateway cannot tell or record who the client is. See its log, and connect again")]

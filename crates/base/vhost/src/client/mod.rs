@@ -27,7 +27,7 @@ use self::driver::{AVAILABLE, DESCRIPTORS, Driver, MEMORY_BYTES, SLOTS, USED};
 use crate::{Command, Error, Outcome};
 
 /// Where it claims to have the guest's memory.
-const OWN_ADDRESS: u64 = 1 << 40;
+pub(crate) const OWN_ADDRESS: u64 = 1 << 40;
 
 impl From<vhost::Error> for Error {
     fn from(error: vhost::Error) -> Self {

@@ -20,7 +20,7 @@ use super::migration::Opening;
 use super::{Device, LastFlush, Queue, Running, Stop};
 use crate::Error;
 use crate::block::MAX_RINGS;
-use crate::ring::{Addresses, Ring};
+use crate::ring::{Addresses, Mark, Ring};
 
 const MESSAGES_PER_TURN: usize = 16;
 /// Adding and removing single regions is left out: between the two, a running ring may be nowhere.
@@ -35,7 +35,7 @@ impl Device {
     /// Obeys a few messages. Returns whether more may be waiting.
     pub fn converse(&mut self) -> Result<bool, Error> {
         for _ in 0..MESSAGES_PER_TURN {
-            if self.stop.is_some() {
+            if self.stop.is_some() || self.holds_qemu {
                 return Ok(false);
             } else if self.memory.go_on_marking()? {
                 return Ok(true);
@@ -70,6 +70,8 @@ impl Device {
                 reply(&self.socket, &[asked.as_slice(), part].concat())
             }
             Ask::SET_LOG_BASE => {
+                // No log is lost, and QEMU takes a hang-up in place of this reply in its stride.
+                self.check_count()?;
                 let VhostUserLog { mmap_size, mmap_offset } = message.read(0)?;
                 self.memory.set_log(&message.take_file()?, mmap_offset, mmap_size)?;
                 reply(&self.socket, &message.body)
@@ -84,6 +86,11 @@ impl Device {
                 channel::send(&self.socket, request.into(), flags, &message.body, &[file.as_fd()])
             }
             Ask::GET_VRING_BASE => self.begin_stop(message.read::<VhostUserVringState>(0)?.index),
+            // QEMU waits for this before it starts the guest's processors. It ignores an error.
+            Ask::SET_VRING_ENABLE if self.is_stale && message.wants_ack => {
+                self.holds_qemu = true;
+                Ok(())
+            }
             _ => {
                 if message.wants_ack {
                     self.look_for_answer();
@@ -183,6 +190,11 @@ impl Device {
         let has_event_index = self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
         let mut ring = Ring::start(&self.memory, size, addresses, has_event_index)?;
         self.stopped.clear();
+        ring.arrivals().for_each(|it| self.arrivals.follow(it));
+        if ring.mark() == Mark::None {
+            // The guest has reset its disk.
+            self.queues.iter_mut().for_each(|it| it.left = None);
+        }
         self.take_over(&mut ring, base)?;
         let is_first = self.running_count() == 0;
         let queue = &mut self.queues[index as usize];
@@ -214,7 +226,7 @@ impl Device {
         self.stop = None;
         let queue = &mut self.queues[index];
         if let Some(running) = queue.running.take() {
-            queue.base = running.ring.used_index();
+            (queue.base, queue.left) = (running.ring.used_index(), running.ring.arrivals().next());
             self.stopped.push(running.ring);
         }
         let state = VhostUserVringState::new(index as u32, queue.base.into());

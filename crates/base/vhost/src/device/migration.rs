@@ -1,7 +1,7 @@
 //! What a device makes of its guest's migrations. docs/design/gateway.md argues it.
 //!
-//! Invariants: a guest whose memory may lack pages that a gateway changed has lost its disk. And its
-//! [`Life`] is `Here` only for something that a stopped QEMU does not do.
+//! Invariants: a guest whose memory may lack pages that a gateway changed has lost its disk, and its
+//! QEMU never hears that the rings have started. A guest's [`Life`] is `Here` only for something that a stopped QEMU does not do.
 
 use vhost::vhost_user::message::{BackendReq, VhostUserHeaderFlag};
 
@@ -36,18 +36,37 @@ impl Device {
         self.life
     }
 
-    /// Whether a guest that may be paused has had answers. QEMU counts those only when the rings stop or the
-    /// connection ends. It would save such a guest with its old count, and then refuse to load that.
-    pub fn has_outrun_qemu(&mut self) -> bool {
-        let rings =
-            || self.queues.iter().filter_map(|it| Some((&it.running.as_ref()?.ring, it.base)));
+    /// Whether the guest is at home in this QEMU, which is not sending it anywhere. A migration's source
+    /// logs, or has stopped its rings, before its destination can start any.
+    pub fn stays(&self) -> bool {
+        self.life == Life::Here && self.running_count() > 0 && !self.memory.is_logging
+    }
+
+    /// QEMU started the rings as it redialled, and the guest has offered nothing since. It does not stop them
+    /// to save a guest that was paused then.
+    fn may_be_paused(&mut self) -> bool {
+        let mut rings = self.queues.iter().filter_map(|it| it.running.as_ref());
         self.may_be_paused =
-            self.may_be_paused && !rings().any(|it| it.0.has_had_offers(&self.memory));
+            self.may_be_paused && !rings.any(|it| it.ring.has_had_offers(&self.memory));
         self.may_be_paused
-            && !self.memory.is_logging
-            && !self.has_requests()
-            && rings().all(|it| it.0.is_idle())
-            && rings().any(|(ring, base)| ring.used_index() != base)
+    }
+
+    /// QEMU counts a guest's answers only when the rings stop or the connection ends, and refuses to load one
+    /// that has had more. So one that may be paused is not saved on a connection that has had any to give.
+    pub(super) fn check_count(&mut self) -> Result<(), Error> {
+        let has_any = |it: &Queue| {
+            let ring = it.running.as_ref().map(|it| &it.ring);
+            ring.is_some_and(|ring| ring.used_index() != it.base || ring.has_unanswered())
+        };
+        if !self.memory.is_logging && self.may_be_paused() && self.queues.iter().any(has_any) {
+            return Err(Error::MustRecount);
+        }
+        Ok(())
+    }
+
+    /// For the same reason, it gets no answer while it is saved.
+    pub fn may_be_saved_paused(&self) -> bool {
+        self.may_be_paused && self.life == Life::MayHaveLeft
     }
 
     /// Leaves the requests in the rings, until the guest shows life. Repeat it often, since it stirs an idle one.
@@ -96,7 +115,7 @@ impl Device {
     /// The rings of a guest that was paused when it redialled never stop. So its mark goes once QEMU has
     /// read the whole log. Returns whether to call again soon.
     pub fn review_log(&mut self) -> Result<bool, Error> {
-        let waits = self.may_be_paused && self.has_unsent_pages();
+        let waits = self.may_be_paused() && self.has_unsent_pages();
         if waits && self.memory.look_for_empty_log() {
             self.remark(|_| Mark::Served)?;
         }
@@ -148,16 +167,18 @@ impl Device {
         let (found, known) = (ring.mark(), self.memo.as_ref().map(Memo::known));
         let is_logging = self.memory.is_logging;
         let has_arrived = known == Some(Known::Nothing) && found != Mark::None;
-        let may_be_stale = (found == Mark::Unsent && known < Some(Known::OwnsMarks))
+        let may_be_stale = found == Mark::Stale
+            || (found == Mark::Unsent && known < Some(Known::OwnsMarks))
             || (has_arrived && base != ring.used_index());
-        if may_be_stale && !self.has_found_mark {
+        if may_be_stale && !std::mem::replace(&mut self.is_stale, true) {
             tracing::error!(
                 volume = self.disk.name,
                 "a guest was migrated or saved while its gateway was away, so its memory may lack what \
-                 it had read. It gets I/O errors; restart it"
+                 it had read. Its QEMU is kept waiting: kill that. Then continue the migration's \
+                 source, or boot the guest afresh"
             );
         }
-        self.has_found_mark |= may_be_stale || found == Mark::Lost;
+        self.has_found_mark |= self.is_stale || found == Mark::Lost;
 
         if self.running_count() == 0 {
             self.may_be_paused = self.opening != Opening::Over && self.back_channel.is_some();
@@ -175,6 +196,7 @@ impl Device {
             self.memory.mark_all_changed();
         }
         let mark = match found {
+            _ if self.is_stale => Mark::Stale,
             _ if self.has_found_mark => Mark::Lost,
             // Release 2 did not say whether it had changed anything.
             Mark::Unsent | Mark::None if is_logging => Mark::Unsent,

@@ -28,7 +28,7 @@ use self::memo::Memo;
 use self::migration::Opening;
 use self::write_order::WriteOrder;
 use crate::memory::{Memory, Pulse};
-use crate::ring::{Addresses, Misuse, Ring};
+use crate::ring::{Addresses, Arrival, Arrivals, Misuse, Ring};
 use crate::{Command, Disk, Error, Life, Outcome};
 
 /// Names a command until it is finished.
@@ -64,6 +64,8 @@ struct Queue {
     interrupt: Option<Interrupt>,
     is_enabled: bool,
     running: Option<Running>,
+    /// Of the earliest request that it left unanswered, while it is stopped.
+    left: Option<Arrival>,
 }
 
 struct Running {
@@ -100,11 +102,15 @@ pub struct Device {
     queues: Vec<Queue>,
     /// The queue to take from next, so that none starves another.
     turn: usize,
+    arrivals: Arrivals,
     write_order: WriteOrder,
     stop: Option<Stop>,
     /// QEMU stops the rings one by one. These are those that wait for the rest.
     stopped: Vec<Ring>,
     has_found_mark: bool,
+    is_stale: bool,
+    /// QEMU waits for a reply that it is not to get, and so does not run its guest.
+    pub(crate) holds_qemu: bool,
     memo: Option<Memo>,
     opening: Opening,
     /// Whether any ring has run on this connection.
@@ -112,7 +118,6 @@ pub struct Device {
     life: Life,
     is_held_back: bool,
     pulse: Option<Pulse>,
-    /// QEMU started the rings as it redialled, and the guest has offered nothing since.
     pub(crate) may_be_paused: bool,
     /// For messages from us to QEMU.
     back_channel: Option<OwnedFd>,
@@ -144,10 +149,13 @@ impl Device {
             memory: Memory::default(),
             queues: Vec::new(),
             turn: 0,
+            arrivals: Arrivals::default(),
             write_order: WriteOrder::default(),
             stop: None,
             stopped: Vec::new(),
             has_found_mark: false,
+            is_stale: false,
+            holds_qemu: false,
             memo: None,
             opening: Opening::Begun,
             has_started: false,
@@ -163,7 +171,23 @@ impl Device {
 
     /// Whether [`take`](Self::take) would find something. It only looks at memory.
     pub fn has_requests(&self) -> bool {
-        self.owes_last_flush() || (0..self.queues.len()).any(|queue| self.has_request(queue))
+        let has_any = || (0..self.queues.len()).any(|queue| self.has_request(queue));
+        // Any that is not held back is a sign of life, which frees the rest.
+        self.owes_last_flush() || (has_any() && (self.is_held_back || self.next_queue().is_some()))
+    }
+
+    /// Requests that have been taken before go first, in the order of their arrival. So while the ring of
+    /// the earliest is not running, nothing is taken.
+    fn next_queue(&self) -> Option<usize> {
+        let arrival = |queue: &Queue| match &queue.running {
+            Some(running) => running.ring.next_arrival().filter(|_| !running.is_broken),
+            None => queue.left,
+        };
+        let rank = |(index, queue)| Some((self.arrivals.rank(arrival(queue)?), index));
+        if let Some((_, earliest)) = self.queues.iter().enumerate().filter_map(rank).min() {
+            return self.has_request(earliest).then_some(earliest);
+        }
+        (self.turn..self.queues.len()).chain(0..self.turn).find(|&queue| self.has_request(queue))
     }
 
     fn has_request(&self, index: usize) -> bool {
@@ -192,8 +216,7 @@ impl Device {
             return Ok(Some(Taken::Command(Tag::LAST_FLUSH, Command::Flush)));
         }
         self.life();
-        let mut queues = (self.turn..self.queues.len()).chain(0..self.turn);
-        let Some(queue) = queues.find(|&queue| self.has_request(queue)) else {
+        let Some(queue) = self.next_queue() else {
             return self.memory.fuse.check().map(|()| None);
         };
         self.turn = queue + 1;
@@ -204,6 +227,7 @@ impl Device {
         memory.fuse.check()?;
         match taken {
             Ok(Some((head, Ok(command)))) => {
+                running.ring.note_arrival(memory, head, &mut self.arrivals)?;
                 let tag = Tag::new(queue, head);
                 if command
                     .bytes()

@@ -6,6 +6,7 @@
 const LOST: u16 = 0xdead & !1;
 const SERVED: u16 = 0x4e00;
 const UNSENT: u16 = 0x4e02;
+const STALE: u16 = 0x57a0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
@@ -17,6 +18,8 @@ pub enum Mark {
     Unsent,
     /// The guest has lost this disk.
     Lost,
+    /// And it came without pages that a gateway had changed, so it must not run.
+    Stale,
 }
 
 impl Mark {
@@ -25,6 +28,7 @@ impl Mark {
             LOST => Self::Lost,
             SERVED => Self::Served,
             UNSENT => Self::Unsent,
+            STALE => Self::Stale,
             _ => Self::None,
         }
     }
@@ -35,6 +39,7 @@ impl Mark {
             Self::Served => SERVED,
             Self::Unsent => UNSENT,
             Self::Lost => LOST,
+            Self::Stale => STALE,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: all that a successor needs is in the guest's memory, so a ring may be dropped at any
 //! moment. An answer is shown to the guest only after its data and status.
 
+mod arrival;
 mod chain;
 mod mark;
 mod unanswered;
@@ -16,6 +17,7 @@ use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::{Bytes, GuestAddress};
 
+pub use self::arrival::{Arrival, Arrivals};
 pub use self::chain::{Buffers, Chain, Misuse};
 pub use self::mark::Mark;
 use self::unanswered::Unanswered;
@@ -82,7 +84,7 @@ impl Ring {
         }
         let unanswered = Unanswered::recover(&mut queue, memory)?;
         let (mark, found_until) = (mark_in(&queue, memory)?, queue.next_avail());
-        let (owed, working) = (unanswered.heads().clone(), (0..size).map(|_| None).collect());
+        let (owed, working) = (unanswered.heads().collect(), (0..size).map(|_| None).collect());
         Ok(Self {
             queue,
             unanswered,
@@ -100,9 +102,9 @@ impl Ring {
         self.mark
     }
 
-    /// Nothing takes the place of [`Mark::Lost`].
+    /// Nothing takes the place of [`Mark::Lost`] or [`Mark::Stale`].
     pub fn set_mark(&mut self, memory: &Memory, mark: Mark) -> Result<(), Error> {
-        if self.mark == mark || self.mark == Mark::Lost {
+        if self.mark == mark || matches!(self.mark, Mark::Lost | Mark::Stale) {
             return Ok(());
         }
         self.mark = mark;
@@ -135,6 +137,31 @@ impl Ring {
     pub fn has_request(&self, memory: &Memory) -> bool {
         let offered = self.queue.avail_idx(&memory.ram, Ordering::Relaxed);
         !self.owed.is_empty() || !offered.is_ok_and(|index| index.0 == self.queue.next_avail())
+    }
+
+    /// Of its unanswered requests that any gateway has taken, earliest first.
+    pub fn arrivals(&self) -> impl Iterator<Item = Arrival> {
+        self.unanswered.arrivals()
+    }
+
+    /// Of the request that is to be taken next, if that has been taken before.
+    pub fn next_arrival(&self) -> Option<Arrival> {
+        self.unanswered.arrival_of(*self.owed.front()?)
+    }
+
+    /// Call it before the request that has just been taken can have any effect.
+    pub fn note_arrival(
+        &mut self,
+        memory: &Memory,
+        head: u16,
+        arrivals: &mut Arrivals,
+    ) -> Result<(), Error> {
+        self.unanswered.note_arrival(&self.queue, memory, head, arrivals)?;
+        self.mark_used_ring(memory)
+    }
+
+    pub fn has_unanswered(&self) -> bool {
+        self.unanswered.heads().len() > 0
     }
 
     pub fn is_idle(&self) -> bool {

@@ -4,7 +4,8 @@
 //! Each position from the used index up to the available one stands for one unanswered request.
 //! That is the one offered there, unless the used ring's entry at that position, which the guest
 //! does not look at yet, holds a **marker** naming another. An answer out of turn moves all that
-//! were before it up by one position, so they keep their order.
+//! were before it up by one position, so they keep their order. A request gets a marker when it is first
+//! taken, and beside that, in the entry's length, its [`Arrival`] among those of all the rings.
 //! Running guests carry these marks from one version of the gateway to the next: never change them.
 //!
 //! Invariant: after a kill between any two stores, [`Unanswered::recover`] finds exactly the
@@ -19,7 +20,7 @@ use std::sync::atomic::{AtomicU32, Ordering, fence};
 use virtio_queue::{Queue, QueueT};
 use vm_memory::{AtomicAccess, Bytes, GuestAddress, GuestMemoryBackend, VolatileMemory};
 
-use super::MAX_RING_SIZE;
+use super::{Arrival, Arrivals, MAX_RING_SIZE};
 use crate::Error;
 use crate::memory::Memory;
 
@@ -32,8 +33,10 @@ const HEAD_BITS: u32 = MAX_RING_SIZE.ilog2();
 /// head that is being answered, doubled, so that it lapses as soon as the used index moves.
 const INTENT: u16 = 0x4000;
 
-/// By position, from the used index on.
-pub struct Unanswered(VecDeque<u16>);
+type Entry = (u16, Arrival);
+
+/// By position, from the used index on: each one's head, and when it arrived.
+pub struct Unanswered(VecDeque<Entry>);
 
 impl Unanswered {
     /// Also puts `queue` where a predecessor left off, with all that is unanswered counted as taken.
@@ -46,29 +49,59 @@ impl Unanswered {
         queue.set_next_avail(used.wrapping_add(count));
 
         let places = Places { queue, memory };
-        let heads = (0..count).map(|nth| places.head_at(used.wrapping_add(nth)));
-        let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
-        // Halfway through an answer, its head may be at no position. Then either the move had got as
-        // far as a head that is there twice, or it had ended and left the first position free.
+        let entries = (0..count).map(|nth| places.entry_at(used.wrapping_add(nth)));
+        let mut all = entries.collect::<Result<VecDeque<_>, _>>()?;
         if let Some(head) = places.intent(used)?
-            && !heads.is_empty()
-            && !heads.contains(&head)
+            && !all.is_empty()
         {
-            let free = (1..heads.len()).position(|nth| heads[nth - 1] == heads[nth]).unwrap_or(0);
-            places.move_up(used, &heads, free)?;
-            heads.remove(free);
-            heads.push_front(head);
-            places.mark(used, iter::once(head))?;
+            // Halfway through an answer, its head may be at no position. Then either the move had got as
+            // far as a head that is there twice, or it had ended and left the first position free.
+            let nth = all.iter().position(|it| it.0 == head);
+            if nth.is_none() {
+                let free = (1..all.len()).position(|nth| all[nth - 1].0 == all[nth].0).unwrap_or(0);
+                places.move_up(used, &all, free)?;
+                all.remove(free);
+                all.push_front((head, Arrival::FIRST));
+            }
+            let nth = nth.unwrap_or(0);
+            all[nth].1 = Arrival::FIRST;
+            places.mark(used.wrapping_add(nth as u16), iter::once(all[nth]))?;
         }
-        Ok(Self(heads))
+        Ok(Self(all))
     }
 
-    pub fn heads(&self) -> &VecDeque<u16> {
-        &self.0
+    pub fn heads(&self) -> impl ExactSizeIterator<Item = u16> {
+        self.0.iter().map(|it| it.0)
+    }
+
+    /// Of those that have been taken.
+    pub fn arrivals(&self) -> impl Iterator<Item = Arrival> {
+        self.0.iter().map(|it| it.1).filter(|&it| it != Arrival::NONE)
+    }
+
+    pub fn arrival_of(&self, head: u16) -> Option<Arrival> {
+        self.0.iter().find(|it| it.0 == head).map(|it| it.1).filter(|&it| it != Arrival::NONE)
     }
 
     pub fn push(&mut self, head: u16) {
-        self.0.push_back(head);
+        self.0.push_back((head, Arrival::NONE));
+    }
+
+    /// Does nothing if the request has been taken before.
+    pub fn note_arrival(
+        &mut self,
+        queue: &Queue,
+        memory: &Memory,
+        head: u16,
+        arrivals: &mut Arrivals,
+    ) -> Result<(), Error> {
+        let nth = self.0.iter().rposition(|it| it.0 == head).expect("it was taken");
+        if self.0[nth].1 != Arrival::NONE {
+            return Ok(());
+        }
+        self.0[nth].1 = arrivals.draw();
+        let position = queue.next_used().wrapping_add(nth as u16);
+        Places { queue, memory }.mark(position, iter::once(self.0[nth]))
     }
 
     /// Shows the guest the answer. From now on it will not kick, until it is asked to again.
@@ -79,7 +112,7 @@ impl Unanswered {
         head: u16,
         length: u32,
     ) -> Result<(), Error> {
-        let nth = self.0.iter().position(|&it| it == head).expect("it was taken");
+        let nth = self.0.iter().position(|it| it.0 == head).expect("it was taken");
         let (used, places) = (queue.next_used(), Places { queue, memory });
         places.store(places.kick_index(), used.wrapping_add(INTENT + 2 * head).to_le())?;
         places.move_up(used, &self.0, nth)?;
@@ -103,39 +136,43 @@ impl Places<'_> {
         self.queue.used_ring() + ENTRIES + 8 * u64::from(self.queue.size())
     }
 
-    /// Puts `heads` at the position `last` and those before it, the last first. In a long queue there are
+    /// Puts `all` at the position `last` and those before it, the last first. In a long queue there are
     /// dozens for each answer, so the ring is looked up only once. QEMU never has one span two regions.
-    fn mark(&self, last: u16, heads: impl DoubleEndedIterator<Item = u16>) -> Result<(), Error> {
+    fn mark(&self, last: u16, all: impl DoubleEndedIterator<Item = Entry>) -> Result<(), Error> {
         let (start, size) = (GuestAddress(self.used_entry(0)), self.queue.size());
         let entries = self.memory.ram.get_slice(start, 8 * usize::from(size));
         let entries = entries.map_err(virtio_queue::Error::GuestMemory)?;
-        for (back, head) in (0..).zip(heads.rev()) {
+        for (back, (head, arrival)) in (0..).zip(all.rev()) {
             let position = last.wrapping_sub(back);
             let marker =
                 MARKER | u32::from(position) << HEAD_BITS | u32::from(head % MAX_RING_SIZE);
             // The size is a power of two.
-            let entry = entries.get_atomic_ref::<AtomicU32>(8 * usize::from(position & (size - 1)));
-            entry
-                .map_err(virtio_queue::Error::VolatileMemoryError)?
-                .store(marker.to_le(), Ordering::Release);
+            let at = 8 * usize::from(position & (size - 1));
+            // The request that had this position has moved on, or has been carried out.
+            for (at, word) in [(at + 4, arrival.0), (at, marker)] {
+                let place = entries.get_atomic_ref::<AtomicU32>(at);
+                let place = place.map_err(virtio_queue::Error::VolatileMemoryError)?;
+                place.store(word.to_le(), Ordering::Release);
+            }
         }
         fence(Ordering::Release);
         Ok(())
     }
 
     /// Moves the first `count` heads up by one position, the last of them first.
-    fn move_up(&self, used: u16, heads: &VecDeque<u16>, count: usize) -> Result<(), Error> {
-        self.mark(used.wrapping_add(count as u16), heads.range(..count).copied())
+    fn move_up(&self, used: u16, all: &VecDeque<Entry>, count: usize) -> Result<(), Error> {
+        self.mark(used.wrapping_add(count as u16), all.range(..count).copied())
     }
 
-    fn head_at(&self, position: u16) -> Result<u16, Error> {
+    fn entry_at(&self, position: u16) -> Result<Entry, Error> {
         let entry = u32::from_le(self.load(self.used_entry(position))?);
         if entry >> HEAD_BITS == MARKER >> HEAD_BITS | u32::from(position) {
-            return Ok(entry as u16 % MAX_RING_SIZE);
+            let arrival = u32::from_le(self.load(self.used_entry(position) + 4)?);
+            return Ok((entry as u16 % MAX_RING_SIZE, Arrival(arrival)));
         }
         let offered =
             self.queue.avail_ring() + ENTRIES + 2 * u64::from(position % self.queue.size());
-        self.load(offered).map(u16::from_le)
+        Ok((u16::from_le(self.load(offered)?), Arrival::NONE))
     }
 
     fn intent(&self, used: u16) -> Result<Option<u16>, Error> {

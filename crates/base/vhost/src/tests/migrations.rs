@@ -28,10 +28,31 @@ impl Rig {
         }
     }
 
+    fn move_to_another_qemu(&mut self) {
+        (self.client.memo, self.client.features) = (None, self.client.features & !LOG_ALL);
+    }
+
     /// The memory is now another QEMU's, which redials.
     fn arrive(&mut self) {
-        (self.client.memo, self.client.features) = (None, self.client.features & !LOG_ALL);
+        self.move_to_another_qemu();
         self.restart_gateway();
+    }
+
+    /// Returns whether QEMU is kept from running the guest.
+    fn redial_is_held(&mut self) -> bool {
+        let (mut device, socket) = device(&self.poll);
+        thread::scope(|scope| {
+            let qemu = scope.spawn(|| self.client.reconnect(socket));
+            while !qemu.is_finished() && !device.holds_qemu {
+                device.converse().unwrap();
+                thread::yield_now();
+            }
+            let has_found_mark = device.has_found_mark();
+            drop(device);
+            let is_held = qemu.join().unwrap().is_err();
+            assert_eq!(is_held, has_found_mark);
+            is_held
+        })
     }
 
     fn redial_while_logging(&mut self) -> File {
@@ -60,7 +81,7 @@ fn all_memory_is_sent_again_when_a_log_was_lost() {
 }
 
 #[test]
-fn a_guest_that_arrives_without_its_last_pages_has_lost_its_disk() {
+fn a_guest_that_arrives_without_its_last_pages_does_not_run() {
     for (has_changed, redials) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         let mut rig = Rig::running();
         rig.begin_migration();
@@ -69,10 +90,8 @@ fn a_guest_that_arrives_without_its_last_pages_has_lost_its_disk() {
         }
         (0..redials).for_each(|_| drop(rig.redial_while_logging()));
         assert_eq!(rig.device.has_unsent_pages(), has_changed);
-        rig.arrive();
-        assert_eq!(rig.device.has_found_mark(), has_changed);
-        rig.restart_gateway();
-        assert_eq!(rig.device.has_found_mark(), has_changed);
+        rig.move_to_another_qemu();
+        assert_eq!([rig.redial_is_held(), rig.redial_is_held()], [has_changed; 2]);
     }
 }
 
@@ -170,4 +189,16 @@ fn memory_that_a_device_shares_is_no_sign_of_life() {
         }));
     }
     assert_eq!(rig.life(), Life::MayNotHaveBegun);
+}
+
+#[test]
+fn a_guest_stays_while_its_rings_run_unlogged() {
+    let mut rig = Rig::running();
+    assert!(rig.device.stays());
+    rig.stop();
+    assert!(!rig.device.stays());
+    rig.restart_gateway();
+    assert!(rig.device.stays());
+    rig.begin_migration();
+    assert!(!rig.device.stays());
 }

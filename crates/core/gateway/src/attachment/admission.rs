@@ -227,12 +227,12 @@ impl Attachment {
     }
 
     /// Of a QEMU that is to be given a guest. That may have been saved before the name passed to this disk,
-    /// unless the holder on another host expects it. Gateways of release 2 lack the sockets that have ids.
+    /// unless an operator has said where it comes from. Gateways of release 2 lack the sockets that have ids.
     fn may_mean_a_namesake(&self, cx: &Context, hello: &Hello) -> bool {
         let is_named_by_id = self.grant.volume.name.starts_with('@');
         hello.asked == Asked::Bare
             && !is_named_by_id
-            && self.state == State::Holding
+            && self.grant.own().is_none_or(|it| it.1.from.is_none())
             && cx.release >= Release::THREE
     }
 

@@ -7,11 +7,12 @@ mod admission;
 mod moves;
 mod notes;
 mod remote;
+mod repeats;
 mod state;
 mod stays;
 mod tickets;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::Time;
 use holdfast_map::{AttachmentId, Grant, LaneId, Leaving, Phase, Role, Successor};
@@ -36,6 +37,8 @@ pub struct Attachment {
     /// The one of those for which an offer asks to be the successor.
     opener: Option<Opener>,
     clients: BTreeMap<ClientId, Hello>,
+    /// Those of them whose guests are seen to run, and not to be migrating.
+    staying: BTreeSet<ClientId>,
     remote: RemoteUse,
     stays: Stays,
     tickets: Tickets,
@@ -76,6 +79,7 @@ impl Attachment {
             knocks: BTreeMap::new(),
             opener: None,
             clients: BTreeMap::new(),
+            staying: BTreeSet::new(),
             remote: RemoteUse::found(grant.own().is_some_and(|it| it.1.has_remote_client)),
             stays: Stays::inherit(cx.now, &cx.config.timing, &grant.attachments),
             tickets: Tickets::default(),
@@ -146,12 +150,36 @@ impl Attachment {
         (self.clients.into_keys().collect(), self.knocks.into_keys().collect())
     }
 
+    pub fn has_client(&self, id: ClientId) -> bool {
+        self.clients.contains_key(&id)
+    }
+
     fn remote_clients(&self) -> impl Iterator<Item = ClientId> {
         self.clients.iter().filter(|it| it.1.origin == Origin::Remote).map(|(&id, _)| id)
     }
 
     fn is_connected(&self, guest: GuestId) -> bool {
         self.clients.values().any(|it| it.origin == Origin::Local(guest))
+    }
+
+    fn note_of(&self, cx: &Context, notes: &Notes, id: ClientId) -> Option<Note> {
+        notes.bound(cx, self.id(), self.clients.get(&id)?.guest()?)
+    }
+
+    /// Whether a QEMU's guest is seen to run here, and so is not the one that has arrived anywhere.
+    fn has_staying_guest(&self, cx: &Context, notes: &Notes) -> bool {
+        let mut staying = self.staying.iter().filter_map(|&id| self.note_of(cx, notes, id));
+        staying.any(|it| it.program.is_qemu() && it.standing == Standing::Open)
+    }
+
+    /// Returns whether the client's guest is a second one, which passed for a migration's destination.
+    pub fn note_stay(&mut self, cx: &Context, notes: &Notes, id: ClientId, stays: bool) -> bool {
+        match stays {
+            true => self.staying.insert(id),
+            false => self.staying.remove(&id),
+        };
+        let own = self.note_of(cx, notes, id).filter(|_| stays);
+        own.is_some_and(|it| it.standing == Standing::Arriving) && self.has_staying_guest(cx, notes)
     }
 
     /// The guests that have it open. After a restart an idle QEMU reconnects only when it next needs the disk.
@@ -197,20 +225,15 @@ impl Attachment {
 
     /// Of each client that it has admitted.
     pub fn accesses(&self, cx: &Context, notes: &Notes) -> Vec<(ClientId, Access)> {
-        let has_remote = self.remote.admits();
         let access = |hello: &Hello| {
             let note = hello.guest().map(|guest| notes.bound(cx, self.id(), guest));
             match (self.state, note) {
                 (State::Offered, _) | (_, Some(None)) => Access::Barred,
                 (State::Opened | State::Taking | State::Leaving, _) => Access::Parked,
                 (State::Arriving, _) => Access::Relayed,
-                (_, Some(Some(note)))
-                    if has_remote && !note.program.may_be_a_machine(note.frontend) =>
-                {
-                    Access::ReadOnly
-                }
                 (_, Some(Some(note))) if note.standing == Standing::Arriving => Access::Watched,
-                (State::Holding | State::Contested, _) => Access::Direct,
+                (_, Some(Some(note))) => self.access_beside_repeaters(cx, notes, note),
+                (State::Holding | State::Contested, None) => Access::Direct,
             }
         };
         self.clients.iter().map(|(&id, hello)| (id, access(hello))).collect()
@@ -225,7 +248,7 @@ impl Attachment {
         id: ClientId,
         life: Life,
     ) -> bool {
-        let own = self.clients.get(&id).and_then(|it| notes.bound(cx, self.id(), it.guest()?));
+        let own = self.note_of(cx, notes, id);
         if life == Life::Unknown && self.state == State::Arriving {
             // Its reads go to the holder, and its writes are parked without asking for the volume.
             return true;
@@ -247,8 +270,9 @@ impl Attachment {
 
     /// A client that is [watched](Access::Watched) is about to write.
     pub fn note_write(&self, cx: &mut Context, notes: &mut Notes, id: ClientId) {
-        let own = self.clients[&id].guest().and_then(|guest| notes.bound(cx, self.id(), guest));
-        if let Some(own) = own.filter(|it| it.standing == Standing::Arriving) {
+        let Some(own) = self.note_of(cx, notes, id) else { return };
+        self.stop_repeaters(cx, notes, own);
+        if own.standing == Standing::Arriving {
             let is_source = |it: &Note| it.program.is_qemu() && it.guest != own.guest;
             for source in notes.open(cx, self.id()).filter(is_source).collect::<Vec<_>>() {
                 notes.change(cx, source, Standing::Lost);
@@ -259,8 +283,7 @@ impl Attachment {
 
     /// The client's guest had lost this disk before it came to this process.
     pub fn bar(&mut self, cx: &mut Context, notes: &mut Notes, id: ClientId) {
-        let note = self.clients.get(&id).and_then(|it| notes.bound(cx, self.id(), it.guest()?));
-        match note {
+        match self.note_of(cx, notes, id) {
             Some(note) if note.program != Program::Unseen => notes.change(cx, note, Standing::Lost),
             // The others that cannot be seen are not to blame.
             _ => {}
@@ -277,6 +300,7 @@ impl Attachment {
     pub fn part(&mut self, cx: &mut Context, notes: &mut Notes, id: ClientId, how: Parting) {
         self.wanted_at = cx.now;
         self.knocks.remove(&id);
+        self.staying.remove(&id);
         let Some(hello) = self.clients.remove(&id) else { return };
         let Some(guest) = hello.guest() else {
             if how != Parting::Goodbye {

@@ -50,6 +50,7 @@ impl Attachment {
             }
             // A migration's source has stopped by now, so this guest is no such thing.
             State::Leaving if has_parked_write => Some(Move::Keep),
+            State::Leaving if self.has_staying_guest(cx, notes) => Some(Move::Keep),
             // The successor's host may have died.
             State::Leaving if self.is_wanted_here() => Some(Move::Keep),
             State::Leaving if record.phase() == Some(Phase::Yielded) => None,

@@ -72,7 +72,7 @@ pub enum Access {
     Direct,
     /// Likewise, but its attachment must be told before a write starts, since that shuts somebody out.
     Watched,
-    /// Its writes fail, since a client over TCP could send an older one again.
+    /// Its writes fail, since it or another client [could send an older one again](super::repeats).
     ReadOnly,
     /// To the holder. A write waits, and so does all that follows it.
     Relayed,

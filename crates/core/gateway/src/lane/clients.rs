@@ -48,6 +48,12 @@ impl Lane {
         self.clients.values().any(|it| (it.volume, it.origin) == (volume, Origin::Local(guest)))
     }
 
+    /// Whether it has been admitted, and has not lost its disk since.
+    pub fn has_disk(&self, id: ClientId) -> bool {
+        let attachment = self.clients.get(&id).and_then(|it| self.attachments.get(&it.volume));
+        attachment.is_some_and(|it| it.has_client(id))
+    }
+
     /// Whether it may have had another disk by the name that it gives, so that it would not be admitted.
     pub fn is_stale(&self, hello: &Hello) -> bool {
         if let Some(attachment) = self.attachments.get(&hello.volume) {
@@ -201,6 +207,15 @@ impl Lane {
                 id,
                 life,
             )
+    }
+
+    /// Whether the client's guest is seen to run, and not to be migrating. Only vhost-user shows that.
+    pub fn note_stay(&mut self, id: ClientId, stays: bool) {
+        let attachment = self.clients.get(&id).and_then(|it| self.attachments.get_mut(&it.volume));
+        if attachment.is_some_and(|it| it.note_stay(&self.cx, &self.notes, id, stays)) {
+            tracing::error!("a guest was restored beside another that runs on the same volume");
+            self.bar(id);
+        }
     }
 
     /// A client that is [watched](Access::Watched) is about to write.

@@ -139,9 +139,9 @@ impl Lane {
         self.volumes.values().all(Volume::is_drained)
     }
 
-    /// Tells the operator why guests cannot reach a volume.
-    pub fn report_fault(&mut self, volume: VolumeId, why: String) {
-        self.attachments.entry(volume).and_modify(|it| it.outer_fault = Some(why));
+    /// Tells the operator why guests cannot reach a volume, or that they can again.
+    pub fn report_fault(&mut self, volume: VolumeId, why: Option<String>) {
+        self.attachments.entry(volume).and_modify(|it| it.outer_fault = why);
     }
 
     /// Removes the regions that hold nothing. The rest stay for the next process. Drop the lane next.

@@ -250,6 +250,20 @@ fn a_client_that_came_without_the_managers_is_recorded_before_the_volume_is_give
     assert_eq!([rig.obey(), rig.obey()], [Some(admit), Some(Move::Yield)]);
 }
 
+/// A forced delete does not wait for the gateway, and is late only if the record has changed.
+#[test]
+#[should_panic(expected = "nothing would stop a late forced delete")]
+fn known_bug_a_client_that_comes_without_the_managers_saves_writes_unrecorded() {
+    let mut rig = idle_in_release_3();
+    let record = |rig: &Rig| rig.grant.as_ref().unwrap().attachments.clone();
+    let before = record(&rig);
+    rig.managers_up = false;
+    assert_eq!(rig.lane.greet(CLIENT, Hello::local(VOLUME, GUEST)), None);
+    rig.pass(10_000);
+    let has_written = rig.verdict(CLIENT) == ADMITTED && rig.ask(write(0, 1)) == DONE;
+    assert!(!has_written || record(&rig) != before, "nothing would stop a late forced delete");
+}
+
 #[test]
 fn a_lasting_id_is_refused_with_a_reason_beside_a_named_holder() {
     let mut rig = idle_in_release_3();

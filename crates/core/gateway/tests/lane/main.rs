@@ -19,6 +19,7 @@ mod random;
 mod random_guests;
 mod release_1;
 mod remote;
+mod repeats;
 mod restarts;
 mod retaining;
 mod rig;

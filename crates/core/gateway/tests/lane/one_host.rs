@@ -137,3 +137,16 @@ fn a_holder_admits_no_guest_that_arrives_by_a_bare_name() {
     assert_eq!(hosts.dial(A, Hello { asked, ..restored.hello }).verdict, ADMITTED);
     assert!(*hosts.rigs[A].lane.report().volumes[0].has_two_machines);
 }
+
+#[test]
+fn an_offer_admits_a_guest_by_a_bare_name_only_if_it_says_where_that_is_from() {
+    over_both_frontends(|mut hosts| {
+        hosts.rigs[B].release = holdfast_format::Release::THREE;
+        hosts.restart_gateway(B);
+        hosts.run(A, BootedQemu);
+        assert_eq!(hosts.start(B, IncomingQemu).verdict, refused(Refusal::ArrivesByName));
+        hosts.offer(B, hosts.record().holder_id());
+        let destination = hosts.run(B, IncomingQemu);
+        hosts.assert_writes(destination);
+    });
+}

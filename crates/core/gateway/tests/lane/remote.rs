@@ -197,20 +197,19 @@ fn a_new_tcp_client_stops_no_local_writer() {
     assert_eq!(rig.ask(write(0, 1)), DONE);
 }
 
+/// The second passes for the first one's redial.
 #[test]
 #[should_panic = "a write was done twice"]
-fn known_bug_a_redialling_client_repeats_its_write_over_anothers() {
-    let mut rig = Rig::new();
-    let twin = GuestId(9);
-    rig.host.set_program(twin, Program::QemuTool);
-    rig.open(SECOND, VOLUME, Origin::Local(twin));
+fn known_bug_a_redialling_client_repeats_its_write_over_a_second_tcp_clients() {
+    let mut rig = with_remote_client();
     rig.undelivered = Some(Vec::new());
     rig.submit_as(SECOND, write(0, 1));
     rig.settle();
     rig.save();
     rig.undelivered = None;
-    rig.restart();
-    assert_eq!((rig.ask(read(0)), rig.ask(write(0, 2))), (filled(1), DONE));
-    come_and_go(&mut rig, Origin::Local(twin), write(0, 1));
+    rig.kill();
+    come_and_go(&mut rig, Origin::Remote, write(0, 2));
+    come_and_go(&mut rig, Origin::Remote, write(0, 1));
+    rig.connect();
     assert!(rig.ask(read(0)) == filled(2), "a write was done twice");
 }

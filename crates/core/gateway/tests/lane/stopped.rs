@@ -53,3 +53,19 @@ fn an_unseen_source_may_have_a_destination_beside_it() {
     hosts.run(B, IncomingQemu);
     assert!(!takes(&mut hosts, guest, MayHaveLeft), "the migration may be its twin's");
 }
+
+#[test]
+fn a_guest_that_is_seen_to_stay_is_nobodys_source() {
+    for (host, is_migration) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut hosts = Hosts::new(Frontend::VhostUser);
+        let (first, second) = (hosts.run(A, BootedQemu), hosts.run(host, IncomingQemu));
+        hosts.rigs[A].lane.note_stay(first.client, true);
+        hosts.rigs[A].lane.note_stay(first.client, !is_migration);
+        hosts.rigs[host].lane.note_stay(second.client, true);
+        let has_written = hosts.ask(second, write(0, 2)) == DONE;
+        assert_eq!(has_written, is_migration, "a restored guest takes a running one's disk");
+        let (winner, loser) = if is_migration { (second, first) } else { (first, second) };
+        hosts.assert_writes(winner);
+        hosts.assert_is_shut_out(loser);
+    }
+}

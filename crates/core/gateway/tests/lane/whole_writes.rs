@@ -451,7 +451,7 @@ fn a_repeat_of_a_write_that_is_being_tried_overtakes_no_refused_one() {
 #[test]
 fn a_refused_neighbour_does_not_make_a_paused_guests_write_be_given_up() {
     let (mut rig, tool) = (orphaned(true), ClientId(2));
-    rig.open(tool, VOLUME, Origin::Local(GuestId(78)));
+    rig.open(tool, VOLUME, Origin::Local(GUEST));
     rig.rests = None;
     rig.pass(100);
     let both = bytes(FAR * BLOCK, 2 * BLOCK_BYTES, 3);
@@ -496,7 +496,7 @@ fn a_second_repeat_of_an_orphan_overtakes_no_refused_write() {
 #[test]
 fn a_refused_lookalike_does_not_make_a_paused_guests_write_be_given_up() {
     let (mut rig, tool) = (orphaned(true), ClientId(2));
-    rig.open(tool, VOLUME, Origin::Local(GuestId(78)));
+    rig.open(tool, VOLUME, Origin::Local(GUEST));
     rig.rests = None;
     rig.pass(100);
     let both = bytes(FAR * BLOCK, 2 * BLOCK_BYTES, 3);
@@ -514,7 +514,7 @@ fn a_refused_lookalike_does_not_make_a_paused_guests_write_be_given_up() {
 #[test]
 fn a_lookalike_that_finds_no_space_does_not_make_a_paused_guests_write_be_given_up() {
     let (mut rig, tool) = (orphaned(true), ClientId(2));
-    rig.open(tool, VOLUME, Origin::Local(GuestId(78)));
+    rig.open(tool, VOLUME, Origin::Local(GUEST));
     rig.rests = None;
     rig.pass(100);
     rig.submit_as(tool, across_groups(1));

@@ -5,6 +5,7 @@
 //! Those of release 1, which no volume's record has had, are there too.
 
 use holdfast_block::VolumeId;
+use holdfast_format::Release;
 use holdfast_map::{AttachmentId, Attachments, Deposed, GatewayId};
 
 use super::{Mirror, OrphanList, VolumeRecord};
@@ -41,7 +42,11 @@ impl Mirror {
 
     /// As a grant has them, with one of the name's deposed to stand for all.
     pub fn attachments_of(&self, volume: &VolumeRecord) -> Attachments {
-        self.with_first_of(volume, self.deposed_of(&volume.spec.name))
+        match self.active_release() >= Release::THREE {
+            // A guest must then arrive by its volume's id, or by `--from`.
+            true => self.attachments_within_project(volume),
+            false => self.with_first_of(volume, self.deposed_of(&volume.spec.name)),
+        }
     }
 
     /// Likewise for a named destination. Its client must give its id, which no guest of another project is given.

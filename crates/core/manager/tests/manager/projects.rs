@@ -336,8 +336,7 @@ fn known_bug_two_projects_cannot_have_the_same_plain_name() {
 }
 
 #[test]
-#[should_panic(expected = "a stranger's guest holds up the migration")]
-fn known_bug_a_deleted_volumes_guest_holds_up_a_migration_in_another_project() {
+fn a_deleted_volumes_guest_holds_up_no_migration_in_another_project() {
     let migrates = |is_released| {
         let mut world = offered();
         project(&mut world, "acme", Quota::default());

@@ -54,20 +54,20 @@ fn a_guest_is_restored_only_with_settings_that_have_its_volumes_id() -> Result<(
     cluster.finish()
 }
 
-/// Live migration with release 2's settings looks just the same.
+/// A guest that was saved with release 2's settings looks just like one that migrates with them.
 #[test]
-#[should_panic = "it was admitted by a name"]
-fn known_bug_old_settings_are_restored_onto_an_offer() {
-    let story = || {
-        let cluster = Cluster::up(crate::support::spec_with("--gateways 2"))?;
-        cluster.volume("disk", "--size 4M")?;
-        let owner = Qemu::with(&arguments(&cluster, 1, FRONTENDS[0])?, "")?;
-        let disk = arguments(&cluster, 2, FRONTENDS[0])?;
-        let is_admitted = Qemu::with(&without_id(&disk), INCOMING).and_then(Qemu::quit).is_ok();
-        owner.quit()?;
-        cluster.finish().map(|()| is_admitted)
-    };
-    assert!(!story().unwrap(), "it was admitted by a name");
+fn an_offer_takes_old_settings_only_from_an_attachment_that_it_names() -> Result<()> {
+    let cluster = Cluster::up(crate::support::spec_with("--gateways 2"))?;
+    cluster.volume("disk", "--size 4M")?;
+    let owner = Qemu::with(&arguments(&cluster, 1, FRONTENDS[0])?, "")?;
+    let bare = without_id(&arguments(&cluster, 2, FRONTENDS[0])?);
+    expect_refusal(&cluster, 2, || Qemu::with(&bare, INCOMING), "only by a name")?;
+    let volume: serde_json::Value = serde_json::from_str(&cluster.run("volume show disk --json")?)?;
+    let holder = volume["attachments"][0]["id"].as_str().expect("it has a holder");
+    cluster.run(&format!("volume uri disk --gateway gateway2 --from {holder}"))?;
+    Qemu::with(&bare, INCOMING)?.quit()?;
+    owner.quit()?;
+    cluster.finish()
 }
 
 fn without_id(disk: &str) -> String {

@@ -1,5 +1,6 @@
 //! Linux guests on vhost-user-blk, whose QEMUs redial during and after a migration.
 
+use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::Duration;
 
@@ -66,6 +67,11 @@ impl Pair {
         self.cluster.start(&["gateway1"])
     }
 
+    fn await_log(&self, gateway: &str, words: &str) -> Result<()> {
+        let log = self.cluster.dir().join(format!("logs/{gateway}.log"));
+        eventually(words, || Ok(std::fs::read_to_string(&log)?.contains(words).then_some(())))
+    }
+
     fn restart_destinations_gateway(&mut self) -> Result<()> {
         self.cluster.kill(&["gateway2"])?;
         await_link(&mut self.destination, false)?;
@@ -74,6 +80,7 @@ impl Pair {
     }
 }
 
+const READ: &str = "dd if=/dev/vda of=/dev/null bs=1M count=1 iflag=direct";
 const AWAIT_WRITE: &str = "timeout 60 sh -c 'until [ -e /written ]; do sleep 0.1; done'";
 
 fn await_link(machine: &mut Machine, is_up: bool) -> Result<()> {
@@ -112,12 +119,11 @@ fn a_destination_that_has_redialled_goes_on_with_the_write_that_came_with_it() -
 }
 
 #[test]
-fn a_guest_that_leaves_without_its_dirty_log_gets_errors_and_a_reload_waits() -> Result<()> {
+fn a_guest_that_leaves_without_its_dirty_log_never_runs_and_a_reload_waits() -> Result<()> {
     for is_killed in [true, false] {
         let mut pair = Pair::new()?;
         pair.begin()?;
-        let read = "dd if=/dev/vda of=/dev/null bs=1M count=1 iflag=direct";
-        pair.source.run(read)?;
+        pair.source.run(READ)?;
         match is_killed {
             true => pair.cluster.kill(&["gateway1"]),
             false => pair.cluster.reload(&["gateway1"]),
@@ -126,13 +132,50 @@ fn a_guest_that_leaves_without_its_dirty_log_gets_errors_and_a_reload_waits() ->
         pair.source.monitor().call("stop", json!({}))?;
         pair.finish()?;
         pair.cluster.start(&pair.cluster.out_of_action())?;
-        pair.destination.monitor().call("cont", json!({}))?;
-        let outcome = pair.destination.run(read).map_err(|it| format!("{it:#}"));
-        let has_failed = outcome.as_ref().is_err_and(|it| it.contains("Input/output error"));
-        ensure!(if is_killed { has_failed } else { outcome.is_ok() }, "the read gave {outcome:?}");
+        pair.destination.monitor().send("cont", json!({}))?;
+        if is_killed {
+            // Both machines have the one outbox.
+            pair.destination.type_ahead("echo ran >/dev/ttyS2\n")?;
+            pair.await_log("gateway2", "while its gateway was away")?;
+            thread::sleep(Duration::from_secs(2));
+            let outbox = std::fs::read_to_string(Machine::outbox(&pair.cluster))?;
+            ensure!(!outbox.contains("ran"), "it runs on");
+            pair.destination.kill()?;
+            pair.source.monitor().call("cont", json!({}))?;
+        }
+        let survivor = if is_killed { &mut pair.source } else { &mut pair.destination };
+        survivor.run(&format!("{READ} && {}", write("newer")))?;
         pair.cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_restored_guest_does_not_take_the_disk_of_one_that_runs() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.run("volume create disk --size 64M")?;
+    let image = Image::beside(&spec().program)?;
+    let disks = |gateway| Frontend::VhostUser.disks(&cluster, &["disk"], Some(gateway));
+    let state = cluster.dir().join("saved").display().to_string();
+    let mut saved = Machine::boot(&image, &cluster, &disks("gateway1")?)?;
+    saved.monitor().call("migrate-set-parameters", json!({"max-bandwidth": 1_u64 << 40}))?;
+    saved.monitor().call("migrate", json!({"uri": format!("file:{state}")}))?;
+    saved.await_status("postmigrate")?;
+    saved.quit()?;
+    let mut later = Machine::boot(&image, &cluster, &disks("gateway1")?)?;
+    for gateway in ["gateway2", "gateway1"] {
+        let (mut restored, address) = Machine::receive(&image, &cluster, &disks(gateway)?)?;
+        let mut socket = UnixStream::connect(address.trim_start_matches("unix:"))?;
+        std::io::copy(&mut std::fs::File::open(&state)?, &mut socket)?;
+        restored.await_status("running")?;
+        ensure!(restored.run(&write("older")).is_err(), "it has taken the disk");
+        restored.quit()?;
+        later.run(&write("newer"))?;
+        eventually("the attachment to be forgotten", || {
+            Ok((!cluster.run("volume show disk")?.contains("deposed")).then_some(()))
+        })?;
+    }
+    cluster.finish()
 }
 
 #[test]
@@ -141,12 +184,30 @@ fn a_guest_that_was_answered_while_paused_can_be_loaded() -> Result<()> {
     pair.write_without_a_gateway("older")?;
     pair.source.monitor().call("stop", json!({}))?;
     pair.cluster.start(&["gateway1"])?;
-    let log = pair.cluster.dir().join("logs/gateway1.log");
-    // Without that, the load below must show the harm.
-    _ = eventually("a second redial", || {
-        Ok(std::fs::read_to_string(&log)?.contains("may be paused").then_some(()))
-    });
+    await_link(&mut pair.source, true)?;
+    let mut number = 0;
+    eventually("the write", || {
+        number += 1;
+        pair.cluster.run(&format!("snapshot create disk@s{number}"))?;
+        let uri = pair.cluster.run(&format!("volume uri disk@s{number}"))?;
+        Ok((connect(&uri.trim().parse()?)?.read(0, 512)?[..5] == *b"older").then_some(()))
+    })?;
     pair.begin()?;
+    pair.finish()?;
+    pair.destination.monitor().call("cont", json!({}))?;
+    pair.destination.run(AWAIT_WRITE)?;
+    pair.cluster.finish()
+}
+
+#[test]
+fn a_paused_guest_whose_gateway_returns_as_it_is_saved_can_be_loaded() -> Result<()> {
+    let mut pair = Pair::new()?;
+    pair.write_without_a_gateway("older")?;
+    pair.source.monitor().call("stop", json!({}))?;
+    pair.begin()?;
+    pair.cluster.start(&["gateway1"])?;
+    await_link(&mut pair.source, true)?;
+    thread::sleep(Duration::from_secs(1));
     pair.finish()?;
     pair.destination.monitor().call("cont", json!({}))?;
     pair.destination.run(AWAIT_WRITE)?;
@@ -184,49 +245,19 @@ fn the_guests_shell_runs_a_whole_command_though_a_job_ends_as_it_arrives() -> Re
 
 #[test]
 #[should_panic = "it runs on"]
-fn known_bug_a_guest_without_its_last_pages_runs_on() {
+fn known_bug_a_guest_without_its_last_pages_runs_on_while_both_gateways_are_away() {
     let story = || {
         let mut pair = Pair::new()?;
         pair.begin()?;
-        pair.source.run("dd if=/dev/vda of=/dev/null bs=1M count=1 iflag=direct")?;
-        pair.cluster.kill(&["gateway1"])?;
+        pair.source.run(READ)?;
+        pair.cluster.kill(&["gateway1", "gateway2"])?;
         await_link(&mut pair.source, false)?;
+        await_link(&mut pair.destination, false)?;
         pair.finish()?;
         pair.destination.monitor().call("cont", json!({}))?;
         let runs = pair.destination.run("true").is_ok();
-        pair.cluster.start(&["gateway1"])?;
+        pair.cluster.start(&["gateway1", "gateway2"])?;
         pair.cluster.finish().map(|()| runs)
     };
     assert!(!story().unwrap(), "it runs on");
-}
-
-#[test]
-#[should_panic = "it was not loaded"]
-fn known_bug_a_paused_guest_is_answered_as_it_is_saved() {
-    let story = || {
-        let mut pair = Pair::new()?;
-        pair.write_without_a_gateway("older")?;
-        pair.source.monitor().call("stop", json!({}))?;
-        pair.begin()?;
-        pair.cluster.start(&["gateway1"])?;
-        await_link(&mut pair.source, true)?;
-        let mut number = 0;
-        eventually("the write", || {
-            number += 1;
-            pair.cluster.run(&format!("snapshot create disk@s{number}"))?;
-            let uri = pair.cluster.run(&format!("volume uri disk@s{number}"))?;
-            Ok((connect(&uri.trim().parse()?)?.read(0, 512)?[..5] == *b"older").then_some(()))
-        })?;
-        let fastest = json!({"max-bandwidth": 1_u64 << 40});
-        pair.source.monitor().call("migrate-set-parameters", fastest)?;
-        // A QEMU that cannot load a guest ends.
-        let is_loaded = eventually("the load", || {
-            Ok(match pair.destination.monitor().call("query-status", json!({})) {
-                Ok(now) => (now["status"] != "inmigrate").then_some(true),
-                Err(_) => Some(false),
-            })
-        })?;
-        pair.cluster.finish().map(|()| is_loaded)
-    };
-    assert!(story().unwrap(), "it was not loaded");
 }

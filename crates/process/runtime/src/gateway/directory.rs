@@ -9,6 +9,7 @@ use std::hash::Hasher;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, symlink};
+use std::os::unix::net::UnixListener as StdListener;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
@@ -21,7 +22,7 @@ use mio::net::UnixListener;
 use rustc_hash::FxHasher;
 
 use super::frontend::{self, PROTOCOLS, Protocol, extension};
-use super::{GatewayError, lock, make_own_dir, succession};
+use super::{GatewayError, lock, make_own_dir};
 
 fn socket_path(dir: &Path, stem: &str, protocol: Protocol) -> PathBuf {
     dir.join(format!("{stem}.{}", extension(protocol)))
@@ -68,13 +69,18 @@ struct State {
 }
 
 impl Directory {
-    pub fn open(configured: &Path, lanes: u16) -> Result<Self, GatewayError> {
+    /// `inherited` are the listeners of the last program in this process.
+    pub fn open(
+        configured: &Path,
+        lanes: u16,
+        inherited: Vec<StdListener>,
+    ) -> Result<Self, GatewayError> {
         let real = fs::create_dir_all(configured).and_then(|()| configured.canonicalize());
         let real = real.map_err(GatewayError::at(configured))?;
         let _lock = lock(&real, LOCK_FILE)?;
         let is_alias = !GatewayInfo::suits_a_uri(real.as_os_str().as_encoded_bytes());
         let dir = if is_alias { make_alias(&real)? } else { real };
-        let unclaimed = listen_again(&dir).map_err(GatewayError::at(configured))?;
+        let unclaimed = listen_again(&dir, inherited).map_err(GatewayError::at(configured))?;
         let names = unclaimed.keys().filter_map(|it| Some(it.file_stem()?.to_str()?.to_owned()));
         let former_names =
             (0..MOST_STAND_INS).map(|it| VolumeId(u64::MAX - it)).zip(names).collect();
@@ -247,8 +253,11 @@ fn bind(path: &Path) -> io::Result<UnixListener> {
     UnixListener::bind(path)
 }
 
-fn listen_again(dir: &Path) -> io::Result<BTreeMap<PathBuf, UnixListener>> {
-    let inherited = succession::inherit().into_iter().filter_map(|listener| {
+fn listen_again(
+    dir: &Path,
+    inherited: Vec<StdListener>,
+) -> io::Result<BTreeMap<PathBuf, UnixListener>> {
+    let inherited = inherited.into_iter().filter_map(|listener| {
         let path = listener.local_addr().ok()?.as_pathname()?.to_owned();
         (path.parent() == Some(dir)).then(|| (path, UnixListener::from_std(listener)))
     });
@@ -327,7 +336,7 @@ mod tests {
     fn a_guest_waits_across_a_restart_even_in_a_deep_directory() {
         let root = tempfile::tempdir().unwrap();
         let (deep, name) = (root.path().join("deep & odd/".repeat(20)), "n".repeat(48));
-        let first = Directory::open(&deep, 1).unwrap();
+        let first = Directory::open(&deep, 1, Vec::new()).unwrap();
         let dir = first.socket_dir();
         drop((
             first.publish(&volume(1, &name), Protocol::Nbd).unwrap(),
@@ -335,7 +344,7 @@ mod tests {
             first,
         ));
 
-        let second = Directory::open(&deep, 1).unwrap();
+        let second = Directory::open(&deep, 1, Vec::new()).unwrap();
         assert_eq!(second.socket_dir(), dir);
         let _early_guest = connect(&second, &name).unwrap();
         second.publish(&volume(1, &name), Protocol::Nbd).unwrap().accept().unwrap();
@@ -347,7 +356,7 @@ mod tests {
     #[test]
     fn a_late_detach_spares_the_new_owner_of_the_name() {
         let root = tempfile::tempdir().unwrap();
-        let directory = Directory::open(root.path(), 2).unwrap();
+        let directory = Directory::open(root.path(), 2, Vec::new()).unwrap();
         let _listeners =
             [1, 2].map(|id| directory.publish(&volume(id, "db"), Protocol::Nbd).unwrap());
         directory.withdraw(VolumeId(1), "db");

@@ -22,7 +22,7 @@ use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -35,6 +35,7 @@ use mio::Waker;
 
 use self::directory::Directory;
 pub use self::directory::volume_at;
+use self::frontend::IdleConnection;
 use self::lane_loop::LaneLoop;
 pub use self::ledger::{forget_guests, is_in_use as is_memory_in_use};
 pub use self::notes::{NoteError, VERSION as NOTES_FORMAT};
@@ -111,9 +112,15 @@ struct Shared {
     stopping: AtomicBool,
     migrations: migrations::Migrations,
     receipts: receipts::Bequest,
+    /// On their way from the last program to the lanes, or from the lanes to the next.
+    idle_connections: Mutex<Vec<IdleConnection>>,
 }
 
 impl Shared {
+    fn idle_connections(&self) -> MutexGuard<'_, Vec<IdleConnection>> {
+        self.idle_connections.lock().expect("a panic ends the process")
+    }
+
     fn lane_of(&self, volume: VolumeId) -> usize {
         volume.lane_among(self.doors.len() as u16).into()
     }
@@ -140,7 +147,8 @@ impl Gateway {
         let keyring = cluster.keyring(Role::Hypervisor, &config.name)?;
         let limits = Limits::default();
         let host = SharedHost::open(&config.retain_dir, cluster.id, limits.region_bytes())?;
-        let directory = Directory::open(&config.socket_dir, config.lanes)?;
+        let (listeners, idle_connections) = succession::inherit();
+        let directory = Directory::open(&config.socket_dir, config.lanes, listeners)?;
         let listen =
             |address| listen(address).map_err(|source| GatewayError::Listen { address, source });
         let tcp = config.nbd_listen.map(listen).transpose()?;
@@ -169,6 +177,7 @@ impl Gateway {
             stopping: AtomicBool::new(false),
             migrations: migrations::Migrations::default(),
             receipts: receipts::Bequest::default(),
+            idle_connections: Mutex::new(idle_connections),
         });
         let _remote =
             tcp.map(|tcp| remote::offer(tcp, config.nbd_access, shared.clone())).transpose()?;
@@ -240,7 +249,7 @@ impl Gateway {
             tracing::error!("the reload will lose the receipts: {error}");
         }
         let sockets = self.shared.directory.take_nbd_sockets();
-        Err(succession::exec(program, &sockets))
+        Err(succession::exec(program, &sockets, &self.shared.idle_connections()))
     }
 
     fn stop_lanes(&self) -> io::Result<()> {

@@ -302,3 +302,14 @@ fn a_volume_is_fencing_until_its_groups_have_shut_its_deposed_guest_out() {
     world.run(5);
     assert!(!show(&mut world).fencing);
 }
+
+/// No server has heard, so the gateway's streams are still open.
+#[test]
+#[should_panic(expected = "the gateway's word is taken")]
+fn known_bug_a_hostile_deposed_gateway_can_say_that_it_has_stopped() {
+    let mut world = attached();
+    world.servers.iter_mut().for_each(|it| it.up = false);
+    assert!(world.volume(0, Request::Detach { name: "db".into(), force: true }).fencing);
+    tell(&mut world, "a", LaneReport { start: 1, revision: u64::MAX, ..LaneReport::default() });
+    assert!(show(&mut world).fencing, "the gateway's word is taken");
+}

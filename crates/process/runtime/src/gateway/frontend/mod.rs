@@ -4,12 +4,14 @@
 //! floods, dribbles or reads nothing slows only its own volume.
 
 mod descriptors;
+mod idle;
 mod nbd;
 mod socket;
 mod translate;
 mod vhost_user;
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use holdfast_block::Time;
@@ -20,6 +22,7 @@ use mio::net::UnixStream;
 use mio::{Registry, Token};
 
 pub use self::descriptors::refuse as refuse_descriptors;
+pub use self::idle::IdleConnection;
 pub use self::nbd::{Buffered, MOST_BUFFERED_BYTES, Negotiated};
 pub use self::translate::{ByFullName, contexts, departed, export, is_departed};
 use super::migrations::Migrations;
@@ -44,6 +47,11 @@ pub trait Frontend: Send {
     /// Has the connection fail soon if its client has gone without a word.
     fn probe(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Another handle on a connection over TCP, if the client is owed nothing for what has been read from it.
+    fn idle_socket(&self) -> Option<io::Result<OwnedFd>> {
+        None
     }
 
     /// It makes no system call.

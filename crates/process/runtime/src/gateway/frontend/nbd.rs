@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -225,6 +226,12 @@ impl Frontend for Nbd {
 
     fn probe(&self) -> io::Result<()> {
         self.socket.probe()
+    }
+
+    fn idle_socket(&self) -> Option<io::Result<OwnedFd>> {
+        let has_read_all = self.session.wants_input() && !self.may_have_input;
+        let is_idle = has_read_all && self.tickets.is_empty() && !self.has_output();
+        self.socket.tcp().filter(|_| is_idle).map(|it| it.as_fd().try_clone_to_owned())
     }
 
     fn input(&self) -> Input {

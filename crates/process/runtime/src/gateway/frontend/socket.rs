@@ -25,9 +25,13 @@ pub trait Socket: Write + Source + Send {
         session.write_to(&mut self)
     }
 
+    fn tcp(&self) -> Option<&TcpStream> {
+        None
+    }
+
     /// Has the connection fail soon if its other end has gone without a word.
     fn probe(&self) -> io::Result<()> {
-        Ok(())
+        self.tcp().map_or(Ok(()), probe)
     }
 
     /// Given how many bytes it has taken, says which of them are not yet delivered. The range counts
@@ -50,8 +54,8 @@ impl Socket for UnixStream {
 }
 
 impl Socket for TcpStream {
-    fn probe(&self) -> io::Result<()> {
-        probe(self)
+    fn tcp(&self) -> Option<&TcpStream> {
+        Some(self)
     }
 
     fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
@@ -64,8 +68,8 @@ impl Socket for TcpStream {
 }
 
 impl Socket for TlsStream {
-    fn probe(&self) -> io::Result<()> {
-        probe(self.socket())
+    fn tcp(&self) -> Option<&TcpStream> {
+        Some(self.socket())
     }
 
     fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {

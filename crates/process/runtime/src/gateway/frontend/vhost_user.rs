@@ -24,8 +24,6 @@ const BYTES_PER_TURN: usize = 1 << 20;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often the lane is asked about requests that it has had held back.
 const REVIEW_PAUSE: Duration = Duration::from_millis(50);
-/// A guest that runs and is busy shows that sooner, and so is spared a second redial.
-const RECOUNT_PAUSE: Duration = Duration::from_millis(500);
 
 struct VhostUser {
     id: ClientId,
@@ -39,8 +37,8 @@ struct VhostUser {
     retry_at: Option<Time>,
     /// As the lane knows it.
     life: Life,
+    stays: bool,
     review_at: Option<Time>,
-    recount_at: Option<Time>,
     migrations: Migrations,
     migrant: Option<Migrant>,
     /// Of the writes that are half done, and wait for space.
@@ -61,8 +59,8 @@ pub fn open(socket: UnixStream, asked: Asked, seat: Seat) -> io::Result<Box<dyn 
         has_answers: false,
         retry_at: None,
         life: Life::Here,
+        stays: false,
         review_at: None,
-        recount_at: None,
         migrations,
         migrant: None,
         pins: FxHashMap::default(),
@@ -93,9 +91,12 @@ impl VhostUser {
 
     /// Call it before taking requests, and whenever the guest may have shown life.
     fn review_life(&mut self, lane: &mut Lane) -> Result<(), End> {
-        let life = self.device.life();
+        let (life, stays) = (self.device.life(), self.device.stays());
+        if mem::replace(&mut self.stays, stays) != stays {
+            lane.note_stay(self.id, stays);
+        }
         if (mem::replace(&mut self.life, life), life) != (Life::Here, Life::Here) {
-            let is_held_back = !lane.note_life(self.id, life);
+            let is_held_back = !lane.note_life(self.id, life) || self.device.may_be_saved_paused();
             self.device.hold_back(is_held_back)?;
             self.review_at = is_held_back.then(|| lane.now() + REVIEW_PAUSE);
         }
@@ -236,18 +237,9 @@ impl Frontend for VhostUser {
             self.converse(lane)?;
         }
         self.migrant = self.device.has_unsent_pages().then(|| self.migrations.join());
-        let recount_at = self.recount_at.unwrap_or(lane.now() + RECOUNT_PAUSE);
-        self.recount_at = self.device.has_outrun_qemu().then_some(recount_at);
-        if self.recount_at.is_some_and(|at| at <= lane.now()) {
-            let why = "closing a vhost-user connection, so that QEMU counts the answers to a guest that may be paused";
-            return Err(End::Failed(why.into()));
-        }
         let log_at = self.device.review_log()?.then(|| lane.now() + REVIEW_PAUSE);
         let at_once = self.has_messages.then(|| lane.now());
-        Ok([at_once, log_at, self.retry_at, self.review_at, self.recount_at]
-            .into_iter()
-            .flatten()
-            .min())
+        Ok([at_once, log_at, self.retry_at, self.review_at].into_iter().flatten().min())
     }
 
     fn update(&mut self, export: &Export) {

@@ -29,6 +29,8 @@ pub struct Exported {
     pub closer: Closer,
     pub buffered: Buffered,
     listeners: Vec<Token>,
+    /// While it lacks a socket.
+    unpublished: Option<VolumeSpec>,
 }
 
 pub struct Listener {
@@ -51,6 +53,7 @@ impl Exported {
             closer,
             buffered,
             listeners,
+            unpublished: None,
         }
     }
 
@@ -114,24 +117,33 @@ impl LaneLoop {
         if let Some(origin) = self.lane.origin(spec.id) {
             self.shared.directory.note_origin(spec.id, origin);
         }
+        self.publish(spec);
+    }
+
+    /// Makes the sockets that the volume lacks. If that fails, it is tried again.
+    fn publish(&mut self, spec: &VolumeSpec) {
         // The socket that has the id comes first: whoever finds the others may count on it.
         let own = self.live_ids(spec.id).into_iter().try_for_each(|it| self.listen_by_id(it, true));
+        let made = self.volumes[&spec.id].listeners.len();
         let published = own.and_then(|()| {
-            PROTOCOLS.into_iter().try_for_each(|protocol| {
+            PROTOCOLS.into_iter().skip(made).try_for_each(|protocol| {
                 let socket = self.shared.directory.publish(spec, protocol)?;
                 self.listen_by_name(spec.id, protocol, socket)
             })
         });
-        match published {
-            Ok(()) => tracing::info!(volume = spec.name, "attached"),
-            Err(error) => {
-                let why = format!(
-                    "the gateway cannot make its socket ({error}). Put that right and restart it"
-                );
-                tracing::error!(volume = spec.name, "{why}");
-                self.lane.report_fault(spec.id, why);
-            }
+        let why = published
+            .err()
+            .map(|error| format!("the gateway cannot make its socket ({error}). It keeps trying"));
+        let exported = self.volumes.get_mut(&spec.id).expect("it was attached");
+        let left = why.as_ref().map(|_| spec.clone());
+        match (&why, std::mem::replace(&mut exported.unpublished, left)) {
+            (None, _) => tracing::info!(volume = spec.name, "attached"),
+            (Some(why), None) => tracing::error!(volume = spec.name, "{why}"),
+            (Some(_), Some(_)) => {}
         }
+        // It may have changed since the first try.
+        self.shared.directory.update(spec.id, &exported.export);
+        self.lane.report_fault(spec.id, why);
     }
 
     fn grow(&mut self, spec: &VolumeSpec) {
@@ -173,10 +185,12 @@ impl LaneLoop {
         exported.listeners.into_iter().for_each(|token| self.stop_listening(token));
     }
 
-    /// Keeps sockets for the guests that have lost their disks. Call it when no event is waiting.
+    /// Makes missing sockets, and keeps some for the guests that have lost their disks. Call it when no event is waiting.
     pub(super) fn attend_stranded(&mut self, now: Time) {
         if self.have_all_started && now >= self.attend_stranded_at {
             self.attend_stranded_at = now + REVIEW_EVERY;
+            let unpublished = self.volumes.values().filter_map(|it| it.unpublished.clone());
+            Vec::from_iter(unpublished).iter().for_each(|spec| self.publish(spec));
             self.review_vacated_names();
             self.review_id_sockets();
         }

@@ -13,7 +13,6 @@ use holdfast_map::AttachmentId;
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::client::{Client, Guest};
 
-use super::images;
 use super::via::Via;
 use crate::listing::{print_json, print_table};
 
@@ -165,7 +164,7 @@ impl Action {
             }
             Self::Export { name, file, via, format } => {
                 let format = choose(format, &file)?;
-                images::export(&via.apply(client)?, &name, (&file, format), timeout)?;
+                super::export::run(&via.apply(client)?, &name, (&file, format), timeout)?;
                 eprintln!("Exported {name} to {}", file.display());
                 Ok(())
             }

@@ -5,6 +5,7 @@ mod backup;
 mod bench;
 mod credential;
 mod drive;
+mod export;
 mod gateway;
 mod gateways;
 mod holds;

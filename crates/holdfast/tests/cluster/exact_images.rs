@@ -8,6 +8,7 @@ use std::process::Stdio;
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Drives, Spec, eventually, shell};
 
+use crate::api::ask;
 use crate::images::{names, with_copy};
 use crate::imports::{bash, says};
 use crate::support::{
@@ -106,13 +107,13 @@ fn a_snapshot_that_is_asked_for_during_its_export_stays_readable() -> Result<()>
     cluster.finish()
 }
 
-#[test]
-fn an_export_outlasts_a_reload_of_its_gateway() -> Result<()> {
+fn export_across_a_reload(name: &str) -> Result<()> {
     let cluster = with_image(24 * MIB)?;
     shell::run(&mut bash(&cluster, "$H volume import in.raw db; $H snapshot create db@s"))?;
     let reload = || holdfast_campaign::rolling::reload(&cluster.process("gateway1")?);
 
-    let mut export = cluster.command("volume export db@s -").stdout(Stdio::piped()).spawn()?;
+    let mut export =
+        cluster.command(&format!("volume export {name} -")).stdout(Stdio::piped()).spawn()?;
     let mut image = vec![0; MIB];
     export.stdout.as_mut().unwrap().read_exact(&mut image)?;
     reload()?;
@@ -120,11 +121,54 @@ fn an_export_outlasts_a_reload_of_its_gateway() -> Result<()> {
     assert!(export.wait()?.success() && image == noise(1, 24 * MIB));
 
     let slowly = r#"qemu-img convert -r 4M "${@:2}""#;
-    let mut export = with_copy(&cluster, "export db@s out.raw", slowly)?.spawn()?;
+    let mut export = with_copy(&cluster, &format!("export {name} out.raw"), slowly)?.spawn()?;
     let has_begun = "cmp -n 4096 in.raw .holdfast-export-*";
     eventually("it to begin", || shell::run(&mut bash(&cluster, has_begun)).map(Some))?;
     reload()?;
     assert!(export.wait()?.success() && fs::read(cluster.dir().join("out.raw"))? == image);
+    assert!(json(&cluster, "volume show db")?["gateway"].is_null());
+    cluster.finish()
+}
+
+#[test]
+fn an_export_outlasts_a_reload_of_its_gateway() -> Result<()> {
+    export_across_a_reload("db@s")
+}
+
+#[test]
+fn an_export_of_a_volume_outlasts_a_reload_too() -> Result<()> {
+    export_across_a_reload("db")
+}
+
+#[test]
+fn a_piped_export_fails_if_what_it_has_sent_was_written_in_a_reload() -> Result<()> {
+    let cluster = with_image(24 * MIB)?;
+    shell::run(&mut bash(&cluster, "$H volume import in.raw db; $H volume attach db >uri"))?;
+    let mut export = cluster.command("volume export db -");
+    let mut export = export.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    export.stdout.as_mut().unwrap().read_exact(&mut vec![0; MIB])?;
+    holdfast_campaign::rolling::reload(&cluster.process("gateway1")?)?;
+    let write = r#"qemu-io -f raw -c 'write 0 4k' -c 'write 23M 4k' "$(cat uri)""#;
+    eventually("a writer to get in", || Ok(shell::run(&mut bash(&cluster, write)).ok()))?;
+    let ended = export.wait_with_output()?;
+    let complaint = String::from_utf8(ended.stderr)?;
+    assert!(!ended.status.success() && complaint.contains("was written to"), "{complaint}");
+    cluster.finish()
+}
+
+#[test]
+fn an_export_undoes_no_attach_that_overlaps_its_own() -> Result<()> {
+    let mut cluster = with_image(MIB)?;
+    shell::run(&mut bash(&cluster, "$H volume import in.raw db"))?;
+    // Its attach is not over until the gateway has answered.
+    cluster.kill(&["gateway1"])?;
+    let mut export = bash(&cluster, "$H volume export db out.raw").spawn()?;
+    let uri = |cluster: &Cluster| json(cluster, "volume show db").map(|mut it| it["uri"].take());
+    eventually("its attach", || Ok(uri(&cluster)?.is_string().then_some(())))?;
+    let (_, asked) = ask(&cluster, "POST /v1/volumes/db/attach", serde_json::json!({}))?;
+    cluster.start(&["gateway1"])?;
+    assert!(export.wait()?.success());
+    assert!(asked["uri"].is_string() && uri(&cluster)? == asked["uri"]);
     cluster.finish()
 }
 

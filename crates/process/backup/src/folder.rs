@@ -26,7 +26,8 @@ impl Folder {
         let anchor = known.canonicalize()?;
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let held = rustix::fs::open(&anchor, flags, Mode::empty())?;
-        Ok(Self { root: anchor.join(path.strip_prefix(known)?), anchor: (anchor, held) })
+        let root = anchor.components().chain(path.strip_prefix(known)?.components()).collect();
+        Ok(Self { root, anchor: (anchor, held) })
     }
 
     pub fn check_is_in_place(&self) -> Result<()> {
@@ -50,6 +51,12 @@ impl Folder {
             }
         }
         Ok(names)
+    }
+
+    /// Whether a backup of any volume has been begun here.
+    pub fn has_series(&self) -> io::Result<bool> {
+        let children = if self.root.try_exists()? { self.children()? } else { Vec::new() };
+        Ok(children.iter().any(|it| self.root.join(it).join("catalog").is_dir()))
     }
 
     /// Paths and lengths, at any depth. A file that cannot be examined has a length of 0.

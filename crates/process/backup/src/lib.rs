@@ -19,6 +19,7 @@ mod repository;
 mod retention;
 mod revisions;
 mod s3;
+mod scrub;
 mod series;
 pub mod stream;
 mod upload;

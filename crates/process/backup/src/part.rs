@@ -99,7 +99,7 @@ pub(crate) struct Part {
     index_bytes: u32,
     pub data_bytes: u32,
     pub stored_bytes: u32,
-    index_digest: Digest,
+    pub index_digest: Digest,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -38,7 +38,7 @@ impl Backup {
 }
 
 /// Describes a file that is lost. Any other error is no verdict.
-fn judge(error: anyhow::Error) -> Result<String> {
+pub(crate) fn judge(error: anyhow::Error) -> Result<String> {
     if BadFile::is_loss(&error) { Ok(error.to_string()) } else { Err(error) }
 }
 
@@ -193,7 +193,10 @@ impl<'a> Series<'a> {
     }
 
     /// A reader holds nothing back from `prune`, so it must not take that for damage.
-    fn despite_pruning<T>(self, mut read: impl FnMut(&Catalog) -> Result<T>) -> Result<T> {
+    pub(crate) fn despite_pruning<T>(
+        self,
+        mut read: impl FnMut(&Catalog) -> Result<T>,
+    ) -> Result<T> {
         loop {
             let catalog = self.catalog()?;
             let outcome = read(&catalog);

@@ -77,6 +77,18 @@ impl Repository {
         Ok(names)
     }
 
+    /// Its path without links, if it is one.
+    pub fn folder(&self) -> Option<&std::path::Path> {
+        self.folder.as_ref().map(|it| &*it.root)
+    }
+
+    /// Whether it is a folder with no trace of a backup, as a bare mount point is.
+    pub fn is_a_bare_folder(&self) -> Result<bool> {
+        let Some(folder) = &self.folder else { return Ok(false) };
+        let has_series = self.call(async { folder.has_series() })?;
+        Ok(!has_series.map_err(|error| self.failed("list", "", error))?)
+    }
+
     pub(crate) fn key(&self) -> Option<&Key> {
         self.key.as_ref()
     }

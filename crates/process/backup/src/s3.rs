@@ -30,7 +30,13 @@ fn choose_ciphers() {
 pub(crate) fn open(bucket: &str) -> Result<impl ObjectStore> {
     choose_ciphers();
     let timeout = humantime::format_duration(REQUEST_TIMEOUT).to_string();
-    let builder = AmazonS3Builder::from_env()
+    // A file of settings that was saved on Windows leaves a CR after each.
+    let settings = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|it| it.starts_with("AWS_"))?.to_ascii_lowercase();
+        Some((name.parse().ok()?, value.to_str()?.trim().to_owned()))
+    });
+    let builder = settings
+        .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
         .with_bucket_name(bucket)
         .with_allow_http(true)
         .with_http_connector(Checked(ReqwestConnector::default()))

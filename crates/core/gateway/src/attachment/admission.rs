@@ -193,7 +193,7 @@ impl Attachment {
         let is_alone = |it: &Hello| matches!(it.asked, Asked::Alone(_));
         if self.clients.values().any(is_alone) {
             return if is_alone(hello) { ADMIT } else { Decision::Obstacle(Refusal::BeingCopied) };
-        } else if is_alone(hello) && self.is_in_use(cx, notes) {
+        } else if is_alone(hello) && self.is_used_by_another(cx, notes, hello.guest()) {
             return Decision::Obstacle(Refusal::InUse);
         }
         if is_incoming && self.may_mean_a_namesake(cx, hello) {

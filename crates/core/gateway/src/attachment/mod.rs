@@ -199,15 +199,19 @@ impl Attachment {
         guests.filter(|it| it.program != Program::Other && !self.is_connected(it.guest))
     }
 
-    /// An operator's detach does not wait for a program that is not known to reconnect. Another host does.
     fn is_in_use(&self, cx: &Context, notes: &Notes) -> bool {
+        self.is_used_by_another(cx, notes, None)
+    }
+
+    /// An operator's detach does not wait for a program that is not known to reconnect. Another host does.
+    fn is_used_by_another(&self, cx: &Context, notes: &Notes, than: Option<GuestId>) -> bool {
         let has_guest = match self.grant.attachments.leaving {
             // It lists nobody as deposed, so it does wait for any that could migrate without a word.
             Some(Leaving::Detach) => {
                 self.expected_guests(cx, notes).next().is_some()
                     || notes.has_silent_loser(cx, self.id(), true)
             }
-            _ => self.guests(cx, notes).next().is_some(),
+            _ => self.guests(cx, notes).any(|it| Some(it.guest) != than),
         };
         self.is_named()
             || self.remote != RemoteUse::Unrecorded

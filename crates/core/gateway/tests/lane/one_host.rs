@@ -45,7 +45,7 @@ fn tools_and_further_connections_share_the_volume() {
 }
 
 #[test]
-fn a_copy_has_the_volume_to_itself_and_does_not_go_on_after_a_cut() {
+fn a_copy_has_the_volume_to_itself_and_returns_after_a_cut_only_if_it_is_free() {
     let mut hosts = Hosts::new(Frontend::Nbd);
     let alone = Hello { asked: Asked::Alone(hosts.rigs[A].id()), ..Hello::local(VOLUME, GUEST) };
     let tool = hosts.run(A, Other);
@@ -57,7 +57,11 @@ fn a_copy_has_the_volume_to_itself_and_does_not_go_on_after_a_cut() {
     }
     assert_eq!(hosts.start(B, BootedQemu).verdict, refused(Refusal::InUse));
     hosts.restart_gateway(A);
+    let tool = hosts.run(A, Other);
     assert_eq!(hosts.dial(A, alone).verdict, refused(Refusal::InUse));
+    hosts.quit(tool);
+    assert_eq!(hosts.dial(A, alone).verdict, ADMITTED);
+    assert_eq!(hosts.start(A, Other).verdict, refused(Refusal::BeingCopied));
 }
 
 #[test]

@@ -453,6 +453,10 @@ pub struct VolumeInfo {
     pub has_remote_clients: bool,
     /// The one that has the volume comes first.
     pub attachments: Vec<AttachmentInfo>,
+    /// Only in the answer to an attach: the revision at which the volume was attached. A detach that gives this as
+    /// `holdfast-seen` is refused if the volume has been asked for again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attached_at_revision: Option<u64>,
     /// While there is one, a migration must say where its guest is. They outlast a delete, under the name.
     pub deposed: Vec<AttachmentInfo>,
     /// Some group has yet to confirm whom it must refuse, so a deposed guest's writes may still reach the volume.
@@ -463,6 +467,9 @@ pub struct VolumeInfo {
     pub failure: Option<String>,
     pub snapshots: usize,
     pub schedules: Box<Schedules>,
+    /// Digests of the last eight folders to which `holdfast backup` has begun to copy it, by which that knows one
+    /// that is not mounted. `null` until the upgrade to release 3 is finished.
+    pub backup_folders: Option<Vec<u32>>,
     /// The snapshots that a clone reads through to, nearest first.
     pub parents: Vec<String>,
     pub flattening: bool,

@@ -40,6 +40,9 @@ pub struct VolumeSettings {
     pub backup_schedule: Option<Option<Schedule>>,
     /// For whatever makes the scheduled backups: the `unix_time` of the snapshot that it has copied.
     pub backed_up_at: Option<u64>,
+    /// Adds that to its `backup_folders`, unless those are `null`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backup_folder: Option<u32>,
     /// Moves it there, with its snapshots.
     pub project: Option<String>,
     /// `null` removes one. Those that are not named stay.

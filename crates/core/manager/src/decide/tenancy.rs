@@ -3,6 +3,7 @@
 //! Invariant: labels are bounded, since each change of a volume saves them again. They are only ever text.
 
 use holdfast_block::VolumeId;
+use holdfast_format::Release;
 use holdfast_map::GatewayId;
 
 use super::{Step, checks, lookup, projects, volumes};
@@ -13,6 +14,7 @@ use crate::mirror::{MIXED_LABEL, Record, Tenancy, VolumeRecord};
 const MOST_LABELS: usize = 32;
 const LONGEST_KEY: usize = 63;
 const LONGEST_VALUE: usize = 255;
+const MOST_BACKUP_FOLDERS: usize = 8;
 
 pub fn new(
     view: View,
@@ -29,6 +31,7 @@ pub fn new(
         schedules: Default::default(),
         created_at,
         is_protected,
+        backup_folders: Default::default(),
     })
 }
 
@@ -41,6 +44,14 @@ pub fn set<'a>(
     let volume = lookup::volume(map, name)?;
     let mut tenancy = Tenancy { labels: volume.owners_labels(), ..volume.tenancy.clone() };
     tenancy.schedules.change(settings, view.fleet.unix_time)?;
+    let folders = &mut *tenancy.backup_folders;
+    if let Some(new) = settings.backup_folder
+        && map.active_release() >= Release::THREE
+        && !folders.contains(&new)
+    {
+        folders.push(new);
+        folders.drain(..folders.len().saturating_sub(MOST_BACKUP_FOLDERS));
+    }
     for (key, value) in &settings.labels {
         check_key(key)?;
         match value {

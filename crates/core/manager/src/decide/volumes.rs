@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
+use holdfast_format::Release;
 use holdfast_map::{Attachments, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
@@ -347,6 +348,8 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         unfinished: super::unfinished::state(view.map, volume),
         created_at: volume.tenancy.created_at,
         schedules: volume.tenancy.schedules.into(),
+        backup_folders: (view.map.active_release() >= Release::THREE)
+            .then(|| volume.tenancy.backup_folders.to_vec()),
         protected: volume.tenancy.is_protected,
         size_bytes: spec.size_bytes,
         used_bytes: usage::used_bytes(view, volume),
@@ -365,6 +368,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         clients: live.iter().map(|it| it.clients).fold(0, u32::saturating_add),
         has_remote_clients: live.iter().any(|it| it.has_remote_clients),
         attachments: live,
+        attached_at_revision: None,
         deposed: attachments::deposed(view, &spec.name),
         fencing: volume
             .attachments

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use holdfast_block::VolumeId;
+use holdfast_format::Since;
 use holdfast_wire::catalog::Subject;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -36,6 +37,8 @@ pub struct Tenancy {
     /// In seconds since 1970. Release 1 did not record it.
     pub created_at: Option<u64>,
     pub is_protected: bool,
+    /// Digests of the paths to which it has been backed up, oldest first.
+    pub backup_folders: Since<3, Vec<u32>>,
 }
 
 impl Default for Tenancy {
@@ -47,6 +50,7 @@ impl Default for Tenancy {
             schedules: Schedules::default(),
             created_at: None,
             is_protected: false,
+            backup_folders: Since::default(),
         }
     }
 }

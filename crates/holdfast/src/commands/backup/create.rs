@@ -13,7 +13,7 @@ use holdfast_nbd::{BASE_ALLOCATION, DIRTY_BITMAP};
 
 use super::gateway::{Gateway, connect, read_whole};
 use super::source::{STREAM_TAG, Source};
-use super::{Named, Settings, progress};
+use super::{Named, Settings, folders, progress};
 use crate::listing::binary_stdout;
 use crate::units::format_size;
 
@@ -34,6 +34,7 @@ pub fn run(
 ) -> Result<Backup> {
     let series = repository.series(&volume.name)?;
     let source = Source::new(gateway, volume.clone(), &series.tag()?)?;
+    folders::record(repository, &source.client, volume)?;
     let chosen = match order {
         Order::Snapshot(name) => Some(source.client.show_snapshot(&source.name(name))?),
         Order::Now | Order::Scheduled(_) => None,

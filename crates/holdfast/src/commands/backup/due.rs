@@ -11,8 +11,8 @@ use holdfast_manager::api::{Listing, Schedule, VolumeInfo, VolumeSettings};
 use rayon::prelude::*;
 
 use super::create::{self, Order};
-use super::describe;
 use super::gateway::Gateway;
+use super::{describe, folders};
 use crate::commands::images::if_found;
 use crate::listing::print_json;
 
@@ -25,6 +25,11 @@ pub fn run(
     jobs: NonZeroUsize,
     json: bool,
 ) -> Result<()> {
+    ensure!(
+        !gateway.client.is_hypervisor(),
+        "a hypervisor's own credential cannot see what is due; set HOLDFAST_CREDENTIAL to an administrator's or a project's"
+    );
+    folders::check_is_mounted(repository, &gateway.client)?;
     let mut due = gateway.client.list_some(listing)?;
     let clock = &gateway.client.clock()?;
     due.retain(|it| schedule_if_due(it, clock).is_some());
@@ -72,14 +77,24 @@ fn back_up(
         let retention = Retention { periods: schedule.keep.get().into(), ..Retention::default() };
         series.prune(&retention.expired(&series.of_same_volume_as(&backup.name())?))
     });
-    // The prune may have met damage, and a backup that cannot be restored does not count.
-    if pruned.is_err() && series.verify(Some(&backup), |_, _| ())?.iter().any(|it| !it.1.is_empty())
-    {
+    // The manager that dated the snapshot may be the one whose clock is wrong.
+    let time_of = |backup: &Backup| {
+        let served = period(backup.origin.period_end().expect("a schedule asked for it") - 1);
+        backup.origin.unix_time.clamp(served.start, served.end - 1)
+    };
+    // A backup that cannot be restored does not count. The prune may have met damage.
+    let damage = match (&pruned, volume.schedules.backed_up_at) {
+        (Ok(_), _) if backup.is_full => None,
+        (Ok(_), Some(last)) => series.scrub(&backup, last..time_of(&backup))?,
+        _ => series.verify(Some(&backup), |_, _| ())?.pop().and_then(|mut it| it.1.pop()),
+    };
+    if let Some(damage) = damage {
+        eprintln!(
+            "warning: {name} gets a full backup, because {damage}. `holdfast backup verify {name}` names those that need it"
+        );
         backup = create::run(repository, gateway, &volume, order, true)?;
     }
-    // The manager that dated the snapshot may be the one whose clock is wrong.
-    let served = period(backup.origin.period_end().expect("a schedule asked for it") - 1);
-    let backed_up_at = Some(backup.origin.unix_time.clamp(served.start, served.end - 1));
+    let backed_up_at = Some(time_of(&backup));
     client.set(name, &VolumeSettings { backed_up_at, ..VolumeSettings::default() })?;
     pruned.and(Ok(Some(backup)))
 }

@@ -2,6 +2,7 @@
 
 mod create;
 mod due;
+mod folders;
 mod gateway;
 mod restore;
 mod settings;
@@ -59,6 +60,9 @@ enum Action {
         /// Copy everything, so that this backup needs no earlier one.
         #[arg(long)]
         full: bool,
+        /// Use a folder that has had backups and now has none. Without this, that is taken for one that is not mounted.
+        #[arg(long)]
+        new_folder: bool,
         #[command(flatten)]
         gateway: gateway::Args,
     },
@@ -193,9 +197,12 @@ pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Res
             ensure!(!json, "the backup goes to standard output, so JSON cannot");
             create::send(key()?.as_ref(), &gateway.find(cluster)?, &source)
         }
-        Action::Create { source, to, full, gateway } => {
+        Action::Create { source, to, full, new_folder, gateway } => {
             let (repository, gateway) = (open(&to)?, gateway.find(cluster)?);
             let volume = gateway.client.show(&source.volume)?;
+            if !new_folder {
+                folders::check_is_mounted(&repository, &gateway.client)?;
+            }
             let order = source.name.as_deref().map_or(Order::Now, Order::Snapshot);
             let backup = create::run(&repository, &gateway, &volume, order, full)?;
             if json { print_json(&describe(&source.volume, &backup)) } else { Ok(()) }

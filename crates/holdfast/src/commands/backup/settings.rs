@@ -4,7 +4,8 @@
 
 use anyhow::{Result, ensure};
 use holdfast_backup::Origin;
-use holdfast_manager::api::{Labels, VolumeInfo};
+use holdfast_block::VolumeId;
+use holdfast_manager::api::{DEFAULT_PROJECT, Labels, Listing, VolumeInfo};
 use holdfast_map::{CacheMode, RateLimits};
 use holdfast_runtime::client::Client;
 use serde::{Deserialize, Serialize};
@@ -40,18 +41,34 @@ impl Settings {
     }
 
     /// Where a restore goes if the operator names no project.
-    pub fn own_project(origin: &Origin, gateway: &Gateway) -> Result<String> {
+    pub fn own_project(
+        origin: &Origin,
+        Gateway { cluster, client, .. }: &Gateway,
+    ) -> Result<String> {
         let settings = Self::of(origin)?;
-        let (name, cluster) = (&settings.project, gateway.cluster.id.to_string());
+        let (name, cluster) = (&settings.project, cluster.id.to_string());
+        let remedy = format!("If the present one is to have its data, give --project {name}");
         ensure!(
-            !settings.is_of_a_namesake(
-                origin,
-                &cluster,
-                &Some(gateway.client.show_project(name)?.id)
-            ),
-            "that backup is of an earlier project named {name}, which has been deleted. If the present \
-             one is to have its data, give --project {name}"
+            !settings.is_of_a_namesake(origin, &cluster, &Some(client.show_project(name)?.id)),
+            "that backup is of an earlier project named {name}, which has been deleted. {remedy}"
+        );
+        // The default project cannot be deleted.
+        let is_known =
+            settings.project_id.is_some() || origin.cluster != cluster || name == DEFAULT_PROJECT;
+        ensure!(
+            is_known || has_volume(client, name, VolumeId(origin.volume_id))?,
+            "release 2 made that backup, and its volume is not in project {name} now, so it may be of an earlier \
+             project of that name. {remedy}"
         );
         Ok(settings.project)
     }
+}
+
+/// Even in the trash.
+fn has_volume(client: &Client, project: &str, id: VolumeId) -> Result<bool> {
+    let (project, search) = (Some(project.to_owned()), Some(id.to_string()));
+    let listing =
+        Listing { project: project.clone(), search: search.clone(), ..Listing::default() };
+    Ok(client.list_some(&listing)?.iter().any(|it| it.id == id)
+        || client.list_trash(project, search)?.iter().any(|it| it.id == id.to_string()))
 }

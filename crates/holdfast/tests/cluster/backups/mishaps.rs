@@ -1,6 +1,9 @@
 //! Wrong clocks, reused names, and commands that fail again and again.
 
+use holdfast_backup::Repository;
+
 use super::*;
+use crate::api::ask;
 
 const SLOW_CLOCK: &str = "
     #include <sys/syscall.h>
@@ -162,5 +165,98 @@ fn the_guide_restores_only_the_projects_own_volumes() -> Result<()> {
     )?;
     let restored = json(&cluster, "volume list")?;
     assert!(count(&restored) == 1 && restored[0]["name"] == "own", "{restored}");
+    cluster.finish()
+}
+
+#[test]
+fn a_folder_that_is_not_mounted_is_no_new_place() -> Result<()> {
+    let (cluster, place, away) = (Cluster::up(one_drive_each())?, Place::folder()?, tempdir()?);
+    cluster.run("volume create db --size 1M")?;
+    cluster.run("snapshot create db@own")?;
+    place.run(&cluster, "create db@own")?;
+    cluster.run("volume create new --size 1M")?;
+    cluster.run("backup schedule new --every 30000d --keep 1")?;
+
+    let mount = place.folder.path();
+    fs::rename(mount, away.path())?;
+    for is_there in [false, true] {
+        if is_there {
+            fs::create_dir_all(mount.join("lost+found"))?;
+        }
+        for command in ["create db", "create db --full", "create new", "run"] {
+            refused(&mut place.command(&cluster, command), "See that it is mounted")?;
+        }
+    }
+    assert_eq!(fs::read_dir(mount)?.count(), 1);
+    place.run(&cluster, "create db --new-folder")?;
+    assert_eq!(count(&place.run(&cluster, "run")?), 1);
+    cluster.finish()
+}
+
+#[test]
+fn a_schedule_finds_rot_in_a_large_part_of_a_full_backup() -> Result<()> {
+    let cluster = Cluster::up(one_drive_each())?;
+    for (name, last) in [("first", None), ("later", Some(0))] {
+        let place = Place::folder()?;
+        save(&mut connect(&cluster.volume(name, "--size 4M")?)?, &noise(1, 4 * MIB))?;
+        place.run(&cluster, &format!("create {name}"))?;
+        let part = fs::File::options().write(true).open(place.large_files()?.remove(0))?;
+        part.write_all_at(b"rotten", MIB as u64)?;
+        // A period has ended since 1970, whatever the volume's id.
+        cluster.run(&format!("backup schedule {name} --every 10000d --keep 5"))?;
+        let settings = serde_json::json!({"backed_up_at": last});
+        assert_eq!(ask(&cluster, &format!("POST /v1/volumes/{name}/settings"), settings)?.0, 200);
+        let made = place.run(&cluster, "run")?;
+        place.run(&cluster, &format!("verify {name}@{}", text(&made[0], "name")))?;
+    }
+    cluster.finish()
+}
+
+#[test]
+fn a_backup_without_its_projects_id_goes_only_where_its_volume_is() -> Result<()> {
+    let (cluster, place) = (Cluster::up(one_drive_each())?, Place::folder()?);
+    cluster.run("project create shop")?;
+    cluster.run("volume create db --size 1M --project shop")?;
+    place.run(&cluster, "create db")?;
+    // This one is as release 2 made them.
+    let repository = Repository::open(&place.folder.path().to_string_lossy(), None)?;
+    let series = repository.series("db")?;
+    let mut origin = series.find(None)?.origin;
+    origin.settings = origin.settings.replace("project_id", "unknown");
+    series.begin(origin, None)?.finish(|_| Ok(std::iter::empty()))?;
+
+    let restore = || {
+        assert_eq!(place.run(&cluster, "restore db back")?["project"], "shop");
+        cluster.run("volume delete back --purge")
+    };
+    restore()?;
+    cluster.run("volume delete db --with-snapshots")?;
+    restore()?;
+    cluster.run("trash purge db")?;
+    eventually("an empty project", || Ok(cluster.run("project delete shop").ok()))?;
+    cluster.run("project create shop")?;
+    refused(&mut place.command(&cluster, "restore db back"), "may be of an earlier project")?;
+    assert_eq!(place.run(&cluster, "restore db back --project shop")?["project"], "shop");
+    cluster.finish()
+}
+
+#[test]
+fn settings_for_s3_may_end_as_lines_do_on_windows() -> Result<()> {
+    let place = Place::encrypted_s3()?;
+    let mut list = Command::new(env!("CARGO_BIN_EXE_holdfast"));
+    let settings = place.environment.iter().filter(|it| !it.0.ends_with("_FILE"));
+    list.env_clear().envs(settings.map(|(name, value)| (name, format!("{value}\r"))));
+    assert_eq!(shell::run(list.args(["backup", "list", "--json"]))?.trim(), "[]");
+    Ok(())
+}
+
+#[test]
+fn a_run_with_a_hypervisors_credential_does_not_say_that_nothing_is_due() -> Result<()> {
+    let (cluster, place) = (Cluster::up(one_drive_each())?, Place::folder()?);
+    let own = cluster.dir().join("credentials/hypervisor-gateway1.pem");
+    refused(
+        place.command(&cluster, "run").env("HOLDFAST_CREDENTIAL", own),
+        "cannot see what is due",
+    )?;
     cluster.finish()
 }

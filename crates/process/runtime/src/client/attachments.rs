@@ -122,6 +122,17 @@ impl Client {
         })
     }
 
+    /// Attaches a volume that is attached nowhere. Also gives a client for undoing that, whose detach is refused
+    /// if anyone else has asked for the volume, before or since.
+    pub fn borrow(&self, name: &str, timeout: Duration) -> Result<(Opening, Self), Error> {
+        let asked =
+            self.ask_attach(name, &Attach { gateway: self.gateway.clone(), ..Attach::default() })?;
+        // Managers of release 2 do not say when.
+        let seen = Some(asked.attached_at_revision.map_or_else(|| self.revision(), Ok)?);
+        let here = asked.gateway.clone().unwrap_or_default();
+        Ok((self.await_guests(asked, &here, timeout)?, Self { seen, ..self.clone() }))
+    }
+
     /// Returns once etcd has the attachment, without waiting for the gateway.
     pub fn ask_attach(&self, name: &str, how: &Attach) -> Result<VolumeInfo, Error> {
         let call = Call::post(volume_path(name, "/attach"), how);

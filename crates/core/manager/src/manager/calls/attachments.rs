@@ -3,15 +3,22 @@
 use super::{Call, done};
 use crate::api::{Error, Request, Response};
 use crate::decide::attachments::gateways;
-use crate::decide::{Step, attachments};
+use crate::decide::{Step, attachments, volumes};
 use crate::fleet::View;
+use crate::mirror::{Aspect, Topic};
 
 pub fn decide(view: View, call: &mut Call, drawn: u64) -> Result<Step<Response>, Error> {
     let (map, shown) = (view.map, |volume| super::shown(view, volume));
     Ok(match &mut call.request {
         Request::Attach { name, how } => {
-            attachments::attach(map, name, how, (call.seen, drawn), &mut call.first_number)?
-                .map(shown)
+            let step =
+                attachments::attach(map, name, how, (call.seen, drawn), &mut call.first_number)?;
+            step.map(|volume| {
+                let mut shown = volumes::describe(view, volume);
+                let attachment = Topic::Volume(volume.spec.id, Aspect::Attachment);
+                shown.attached_at_revision = Some(map.last_change(&attachment));
+                Response::Volume(shown)
+            })
         }
         Request::Invite { name, gateway } => {
             attachments::invite(map, name, gateway.as_deref(), drawn, &mut call.first_number)?

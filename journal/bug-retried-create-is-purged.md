@@ -14,6 +14,8 @@ for its own, just as [a clone took half an image](bug-half-an-image-passes-for-a
 
 Skipping the clean-up would leave a volume behind whenever the next try goes to another back end. Only rereading the record is not enough, since a next try that reuses the volume changes nothing that would make the delete late.
 
+A review by the same run found that a try which fails after it has fetched an image is rescheduled as `downloading`. That now counts too.
+
 **The tests.** `test_tries.py`.
 
 **The cost.** One more label on each volume, and one more read of Cinder's database for each create. A repeated create is made anew.

@@ -18,7 +18,10 @@ That frees a guest whose failed migration's attach landed late, and barred its h
 - `os-force_detach` returned while a deposed guest's writes could still land. It now waits until the volume is not `fencing`. Its test plays that answer.
 - When a gateway restarted under a restore, closing the file raised the error again, and Cinder never ended the attachment. A loss is now raised once, and `ignore_errors` is obeyed.
 
-**The tests.** The last five in `test_attachments.py`, from `test_an_attach_whose_caller_has_given_up_is_undone`.
+**A review** by the same run broke it twice. An attach that first had to end its own releasing attachment wrote no note, so the note now comes after that step.
+And an expired call undid the attachment that it shared with Nova's repeat. Attaches of one volume now hold one of Cinder's locks, which active-active hosts must share, as Cinder requires anyway.
+
+**The tests.** Those in `test_attachments.py`, from `test_an_attach_whose_caller_has_given_up_is_undone` on.
 
 **The cost.** Two more reads of Cinder's database for each attach, and one query a minute. For a week after a failed attach, its volume is looked at each minute. None was measured.
 

@@ -61,8 +61,8 @@ class Attachments:
     def __init__(self, api: Api) -> None:
         self._api = api
 
-    def attach(self, volume: str, user: User, evacuates: bool = False) -> str:
-        """Returns an NBD URI that a client can open now. `evacuates` says that the user's last host is dead."""
+    def make_way(self, volume: str, user: User, evacuates: bool = False) -> None:
+        """Comes before an attach. `evacuates` says that the user's last host is dead."""
         # A failed migration's successor goes first, or it would inherit the volume.
         for it in reversed(self._api.get(path("volumes", volume))["attachments"]):
             is_releasing = _is_ours(it) and it["state"] == "releasing"
@@ -70,6 +70,9 @@ class Attachments:
                 self.end(it["id"], Word.GUESTLESS)
             elif is_releasing and not self.end(it["id"], Word.DETACHED):
                 raise Conflict(_unsaved(it))
+
+    def attach(self, volume: str, user: User) -> str:
+        """Returns an NBD URI that a client can open now."""
         shown = self._api.post(path("volumes", volume, "attach"), **user._asdict())
         for _ in self._api.polls(f"gateway {user.gateway} to serve {volume}"):
             own = next(filter(user.has, shown["attachments"]), None)
@@ -122,6 +125,7 @@ class Attachments:
         """Yields its URI. Unless this raises, all that was written there is durable, whether flushed or not."""
         user = User.service(gateway)
         try:
+            self.make_way(volume, user)
             uri = self.attach(volume, user)
             generation = self._api.get(path("volumes", volume))["generation"]
             yield uri

@@ -8,7 +8,7 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterator
 
-from cinder import context, objects
+from cinder import context, coordination, objects
 from cinder.db import api as db
 from cinder.db import models
 from oslo_config import cfg
@@ -22,6 +22,7 @@ from ..snapshots import token
 LOG = logging.getLogger(__name__)
 # Begins the keys of a record's `admin_metadata` that are such notes. Each holds the time at which its caller gives up.
 NOTE = "holdfast:attaching:"
+LOCK = "holdfast-attach-"
 # In seconds after that time. The first allows for other hosts' clocks, and the last for a long outage.
 OVERDUE = range(60, 7 * 86400)
 
@@ -43,23 +44,26 @@ class Attempts:
         self._api, self._attachments = api, Attachments(api)
 
     @contextlib.contextmanager
-    def noted(self, volume: objects.Volume, user: User) -> Iterator[Json]:
+    def noted(self, volume: objects.Volume, user: User, evacuates: bool) -> Iterator[Json]:
         """Goes around an attach, and yields the volume. Cinder does not end a connection that it failed to make."""
         admin, key = volume.obj_context.elevated(), _key(*user)
         deadline = timeutils.utcnow_ts() + cfg.CONF.rpc_response_timeout
         # Nova deletes its record when it gives up. The driver is not told, since that has no connector yet.
         reserved = (it for it in _records(volume) if not it.connector)
         waiting = {it.id for it in reserved if user == User.instance(user.gateway, it.instance_uuid)}
-        shown = self.undo_failed(volume)
-        if not any(map(user.has, shown["attachments"])):
-            db.volume_admin_metadata_update(admin, volume.id, {key: str(deadline)}, False)
-        with contextlib.ExitStack() as undo:
+        # Nova repeats a call that timed out. Both would get one attachment, which the first would then undo.
+        with coordination.COORDINATOR.get_lock(LOCK + volume.id), contextlib.ExitStack() as undo:
+            self.undo_failed(volume)
+            self._attachments.make_way(volume.name, user, evacuates)
+            shown = self._api.get(path("volumes", volume.name))
+            if not any(map(user.has, shown["attachments"])):
+                db.volume_admin_metadata_update(admin, volume.id, {key: str(deadline)}, False)
             undo.callback(self.undo_failed, volume)
             yield shown
             if timeutils.utcnow_ts() >= deadline or waiting and waiting.isdisjoint(it.id for it in _records(volume)):
                 raise Unavailable(f"attaching {volume.name} took so long that its caller has given up; try again")
+            db.volume_admin_metadata_delete(admin, volume.id, key)
             undo.pop_all()
-        db.volume_admin_metadata_delete(admin, volume.id, key)
 
     def undo_overdue(self) -> None:
         """A migration's attach that lands late bars the guest's hard reboot, which makes no call to Cinder."""

@@ -14,7 +14,7 @@ from collections.abc import Mapping, Sequence
 from importlib import metadata
 from typing import Any
 
-from cinder import exception, objects
+from cinder import coordination, exception, objects
 from cinder.image import image_utils
 from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
@@ -28,7 +28,7 @@ from ..snapshots import Snapshots
 from ..trust import Trust
 from . import connector as brick
 from . import existing, images, ownership
-from .attempts import Attempts
+from .attempts import LOCK, Attempts
 from .existing import GIB
 from .limits import limits_of
 from .ownership import LABEL, TENANT_LABEL, TRY_LABEL, identity
@@ -173,6 +173,10 @@ class Driver(driver.VolumeDriver):
             LOG.error("Holdfast keeps %s: %s", volume.name, error)
             raise exception.VolumeIsBusy(volume_name=volume.name) from error
 
+    @classmethod
+    def clean_volume_file_locks(cls, volume_id: str) -> None:
+        coordination.synchronized_remove(LOCK + volume_id)
+
     def _erase(self, shown: Json, purge: bool) -> None:
         if LABEL not in shown["labels"]:
             raise api.Conflict(f"it lacks the label {LABEL}, so it may not be Cinder's; use `cinder unmanage`")
@@ -283,7 +287,8 @@ class Driver(driver.VolumeDriver):
 
     def initialize_connection(self, volume: objects.Volume, connector: Json) -> Json:
         user, serial = self._user(connector), identity(volume)["serial"]
-        with self._attempts.noted(volume, user) as shown:
+        evacuates = (connector.get(PROTOCOL) or {}).get("evacuates", False)
+        with self._attempts.noted(volume, user, evacuates) as shown:
             if PROTOCOL not in connector and (size := existing.gibibytes(shown)) > volume.size:
                 # A migration would copy only that much, and delete the rest.
                 raise api.Conflict(
@@ -293,7 +298,7 @@ class Driver(driver.VolumeDriver):
             if shown["serial"] != serial and not shown["attachments"]:
                 # It has come from another back end, under another id.
                 self._api.post(path("volumes", volume.name, "settings"), serial=serial)
-            uri = self._attachments.attach(volume.name, user, (connector.get(PROTOCOL) or {}).get("evacuates", False))
+            uri = self._attachments.attach(volume.name, user)
         return {"driver_volume_type": PROTOCOL, "data": {**address_of(uri), "volume_id": volume.id, "discard": True}}
 
     def terminate_connection(self, volume: objects.Volume, connector: Json | None, **kwargs: Any) -> None:

@@ -71,7 +71,7 @@ def current_try(volume: objects.Volume) -> str:
 
 def is_rescheduled(volume: objects.Volume) -> bool:
     """Whether this copy of the record is a failed try's. Its clean-up runs beside the next try, or even after it."""
-    return bool(volume.status == "creating" and not volume.host)
+    return bool(volume.status in ("creating", "downloading") and not volume.host)
 
 
 def is_abandoned(volume: objects.Volume, shown: Json) -> bool:

@@ -9,7 +9,7 @@ from cinder import objects
 
 objects.register_all()
 
-from cinder import context
+from cinder import context, coordination
 from cinder.common import config
 from cinder.db import api as database
 from cinder.db import models
@@ -127,4 +127,5 @@ holdfast_gateway = gateway1
     models.BASE.metadata.create_all(database.get_engine())
     # As in any of its services, this registers `rpc_response_timeout`.
     oslo_messaging.get_rpc_client(oslo_messaging.get_rpc_transport(config.CONF, "fake:"), oslo_messaging.Target())
+    coordination.COORDINATOR.start()
     return Cinder()

@@ -1,7 +1,9 @@
 """Nova's sequences of calls, with a plain NBD client as the guest."""
 
+import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -287,3 +289,62 @@ def test_a_failed_copy_is_reported_once_so_that_cinder_goes_on_to_detach(cinder,
         assert all(it.closed for it in files)
     finally:
         cluster.run("local start")
+
+
+def test_an_attach_that_follows_a_slow_detach_is_undone_too(cinder, cluster, monkeypatch):
+    cinder.driver.initialize_connection(volume := cinder.volume(), nova(3))
+    cluster.kill("gateway3")
+    cinder.driver.terminate_connection(volume, nova(3))
+    ask = api._ask
+
+    def slow(*call):
+        if call[3].endswith("/release"):
+            cluster.run("local start")
+        if call[3].endswith("/attach"):
+            pass_time(monkeypatch, 60)
+        return ask(*call)
+
+    monkeypatch.setattr(api, "_ask", slow)
+    with pytest.raises(api.Unavailable, match="given up"):
+        cinder.driver.initialize_connection(volume, nova(3))
+    assert attached(cluster, volume) == []
+
+
+def test_an_expired_attach_does_not_end_its_repeats(cinder, cluster, monkeypatch):
+    volume, ask, repeats = cinder.volume(), api._ask, []
+    has_answer, has_failed = threading.Event(), threading.Event()
+
+    def slow(*call):
+        is_attach, is_first = call[3].endswith("/attach"), threading.current_thread() is threading.main_thread()
+        if is_attach and is_first:
+            pass_time(monkeypatch, 60)
+            repeats.append(ThreadPoolExecutor().submit(cinder.driver.initialize_connection, volume, nova(2)))
+            has_answer.wait(2)
+        answer = ask(*call)
+        if not is_first and any(it["ready"] for it in answer.get("attachments", [])):
+            has_answer.set()
+            has_failed.wait(30)
+        return answer
+
+    monkeypatch.setattr(api, "_ask", slow)
+    with pytest.raises(api.Unavailable, match="given up"):
+        cinder.driver.initialize_connection(volume, nova(2))
+    has_failed.set()
+    export = repeats[0].result()["data"]["export"]
+    assert [address_of(it["uri"])["export"] for it in cluster.show(volume)["attachments"]] == [export]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known bug")
+def test_known_bug_two_records_that_are_deleted_at_once(cinder, cluster):
+    cinder.driver.initialize_connection(volume := cinder.volume(), nova(2))
+    records = [objects.VolumeAttachment(cinder.context, volume_id=volume.id, attach_status="attached") for _ in range(2)]
+    for record in records:
+        record.create()
+        record.connector = nova(2)
+        record.save()
+    for _ in records:
+        cinder.driver.terminate_connection(volume, nova(2))
+    for record in records:
+        record.destroy()
+    cinder.driver.get_volume_stats(refresh=True)
+    assert attached(cluster, volume) == []

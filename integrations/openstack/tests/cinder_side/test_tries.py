@@ -13,17 +13,18 @@ def schedule(volume, second, host):
     volume.save()
 
 
-def first_try(cinder):
+def first_try(cinder, status="creating"):
     """Gives the record as the clean-up has it, and as the next try does."""
-    schedule(failed := cinder.record(status="creating"), 1, "here")
+    schedule(failed := cinder.record(status=status), 1, "here")
     cinder.driver.create_volume(failed)
     cinder.write(failed, b"hal")
     schedule(failed, 2, None)
     return failed, copy.deepcopy(failed)
 
 
-def test_a_clean_up_spares_the_next_trys_volume(cinder):
-    failed, retried = first_try(cinder)
+@pytest.mark.parametrize("status", ["creating", "downloading"])
+def test_a_clean_up_spares_the_next_trys_volume(cinder, status):
+    failed, retried = first_try(cinder, status)
     schedule(retried, 3, "here")
     cinder.driver.create_volume(retried)
     cinder.driver.delete_volume(failed)

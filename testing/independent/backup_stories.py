@@ -8,7 +8,7 @@ from pathlib import Path
 
 import snapshots
 from cluster import EXISTS, PATIENCE, QUICKLY, wait_until
-from faults import comes_true, damage, lose_and_rebuild_map, require, story_alone
+from faults import comes_true, damage, frozen, lose_and_rebuild_map, require, story, story_alone
 from guest import Machine
 from hosting_stories import busy_machine, expect, keep, refused, start, trouble, upheaval, volumes
 from ownership_stories import finish, new_machine, pause, run
@@ -24,6 +24,35 @@ def cut_off(w: World, *words: object) -> None:
         command.kill()
         w.cluster.note(f"cut off {words}: {command.communicate()}")
     w.reached["commands cut off"] += command.returncode < 0
+
+
+@story
+def long_outage(w: World) -> None:
+    """Something that commands need is away for longer than the ten seconds that tenants give them."""
+    role = w.random.choice(["server", "server", "gateway", "manager", "etcd"])
+    away = w.cluster.named(role)
+    if w.chance(0.3):
+        with frozen(w, *away):
+            time.sleep(12)
+    else:
+        w.cut("--servers") if role == "server" else w.cluster.kill(*away)
+        time.sleep(12)
+
+
+@story_alone(light_load=True, keepers=3)
+def keepers(w: World) -> None:
+    """Tenants back up, restore, import, rename and undelete, amid short faults and long ones."""
+    chores = ["backups", "restores", "prunes", "imports", "overwrites", "renames", "undeletes"]
+    for number in range(12):
+        for _ in range(3):
+            with trouble(w):
+                w.dwell(4)
+        long_outage(w)
+        w.settle()
+        missed = [it for it in [*chores, "scheduled backups", "scheduled snapshots"] if not w.reached[it]]
+        if number >= 5 and not missed:
+            break
+    require(not missed, f"there were no {missed}")
 
 
 @story_alone(light_load=True)

@@ -83,6 +83,7 @@ def arguments():
     # journal/bug-opening-drive-passes-for-absent.md.
     parser.add_argument("--boots", action="store_true", help="a new boot id at each start of a server; needs root")
     parser.add_argument("--unaligned", type=float, default=0.2, help="share of requests that cut across blocks")
+    parser.add_argument("--keepers", type=int, help="tenants who also back up and import; default 1, or 0 with --once")
     parser.add_argument("--snapshots", type=int, default=8, help="how many each tenant keeps")
     parser.add_argument("--scattered-mib", type=int, default=4, help="data of the tenant who scatters it")
     parser.add_argument("--pause", type=float, default=0.015, help="mean seconds between a queue's batches")
@@ -153,6 +154,9 @@ def run(world, options):
     world.admit_guests()
     if not options.light_load:
         world.admit_tenants(options.snapshots, options.scattered_mib)
+    is_wanted = not (options.once or options.light_load or options.end_in_loss)  # A lost block stops its backups.
+    for _ in range(is_wanted if options.keepers is None else options.keepers):
+        world.admit_keeper(options.snapshots)
     for name in deal(world, options):
         if not can_go_on(world):
             break

@@ -51,6 +51,7 @@ class Cluster:
         self.folder = Path(folder) / "cluster"
         self.has_real_drives = drive_kind != "sim"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
+        self.last_words = []  # Of commands that panicked.
         self.sync_methods, self._editing, self.wants_health = sync_methods, threading.Lock(), False
         self.environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
         # An address of its own, since other checks may be running. All of 127/8 is loopback.
@@ -81,14 +82,16 @@ class Cluster:
         pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE) | pipes
         return subprocess.Popen(command, env=self.environment, text=True, **pipes)
 
-    def run(self, *words):
+    def run(self, *words, through=()):
         self.wants_health |= words[:2] == ("wait", "healthy")
-        start, process = time.monotonic(), self.spawn(*words)
+        start, process = time.monotonic(), self.spawn(*words, through=through)
         try:
             out, err = process.communicate(timeout=2 * PATIENCE)
         except subprocess.TimeoutExpired:
             process.kill()
             out, err = "", "it never returned"
+        if "panicked" in err:
+            self.last_words.append(err)
         if "--json" not in words or process.returncode:
             command = " ".join(map(str, words))
             self.note(f"(from {start:.3f}) {command} -> {process.returncode} {(out + err).strip()}")
@@ -100,9 +103,9 @@ class Cluster:
             raise Stuck(f"{' '.join(map(str, words))} failed: {result.stderr.strip()}")
         return result.stdout
 
-    def insist(self, *words, done=()):
+    def insist(self, *words, done=(), repeated=False):
         """Repeats a command until it succeeds, or a repeat fails with one of the phrases `done`."""
-        deadline, repeated = time.monotonic() + 3 * PATIENCE, False
+        deadline = time.monotonic() + 3 * PATIENCE
         while True:
             result = self.run(*words)
             if not result.returncode or (repeated and any(text in result.stderr for text in done)):
@@ -204,4 +207,4 @@ class Cluster:
         return Counter(found for text in self.logs() for found in re.findall(pattern, text))
 
     def panics(self):
-        return [text[text.index("panicked") :][:400] for text in self.logs() if "panicked" in text]
+        return [text[text.index("panicked") :][:400] for text in [*self.logs(), *self.last_words] if "panicked" in text]

@@ -76,7 +76,8 @@ def interrupted_catch_up(w):
         w.complete("sparse", spread("write", size), [request("flush")])
         with slowed(w, others, 400_000):
             w.spawn(cluster.start)
-            wait_until(caught_up, f"{late} to begin catching up")
+            blocks = w.random.choice([1, 100])  # At its first batch, or well into the backlog.
+            wait_until(lambda: caught_up() >= blocks, f"{late} to catch up on {blocks} blocks")
             require(caught_up() < 200, "it caught up too soon")
         with frozen(w, late):
             fill(w, bulk)

@@ -38,6 +38,12 @@ def racks_holding(w, writes):
     return racks
 
 
+def expect_racks(w, writes, least):
+    for write, racks in racks_holding(w, writes).items():
+        if len(racks) < least:
+            w.complain("5", f"write {write} was saved only in {racks}")
+
+
 @story_alone(light_load=True, drives=2)
 def drives_change_racks(w):
     """With the power off, drives are put back into any bays of any racks. No write may then be saved in one rack alone."""
@@ -56,14 +62,13 @@ def drives_change_racks(w):
             cluster.wait_healthy()
         writes = fill(w, guest, 12 * MIB)
         least = 2 if cluster.run("wait", "healthy", "--timeout", "1s").returncode else 3
-        for write, racks in racks_holding(w, writes).items():
-            if len(racks) < least:
-                w.complain("5", f"write {write} was saved only in {racks}")
+        expect_racks(w, writes, least)
         dark = shuffled(w, cluster.racks)[1:]
         w.cut(*[server for rack in dark for server in cluster.named("server", rack)])
         w.outage(3)
         cluster.start()
         cluster.wait_healthy()
+        expect_racks(w, writes, 3)
         destroy_two_racks(w)
 
 

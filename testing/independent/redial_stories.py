@@ -1,18 +1,21 @@
 """Stories in which a client has no connection just when its disk is taken, changed or deleted."""
 
+import os
 import socket
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import snapshots
 from cluster import GONE, QUICKLY, tls_context
-from faults import by_hand, retain_dir, shuffled, story, story_alone
+from faults import by_hand, require, retain_dir, shuffled, story, story_alone
 from guest import Machine
 from nbd_client import Connection
 from ownership_stories import boot, boot_after, finish, new_machine, run, try_everything
 from queues import TcpQueue
 from record import BLOCK
 from workload import DENSE, cover, request, spread
+
+TCP_REPAIR = 19  # A socket with this option is closed without a word to its peer.
 
 
 def try_for_a_while(w, old):
@@ -35,6 +38,21 @@ def roll_back_by_force(w, old, name):
     w.cluster.insist("volume", "detach", old.volume, "--force")
     w.cluster.insist("snapshot", "rollback", name)
     w.cluster.insist("volume", "attach", old.volume, "--gateway", old.host.gateway)
+
+
+@story
+def tcp_client_vanishes(w):
+    """Its connection dies with no FIN or reset, as when a router forgets it. Its redial must get past that."""
+    require(os.geteuid() == 0, "this needs root")
+    machine = new_machine(w, w.host, frontend="tcp", program="tool")
+    for _ in range(2):
+        run(w, machine, spread("write", DENSE.size))
+        time.sleep(1)  # Or a segment that is sent again would draw a reset.
+        with machine.queue() as queue:
+            queue.link.socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+            queue.close()
+        run(w, machine, spread("read", DENSE.size))
+    finish(w, machine)
 
 
 @story

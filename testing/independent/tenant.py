@@ -33,9 +33,15 @@ class Tenant:
     def names(self):
         return [*self.guests, *self.snapshots, f"{self.name}: {self.size} bytes, {self.iops} iops"]
 
+    def is_unlisted(self, name):
+        """Whether a snapshot may exist although `names` lacks it."""
+        return False
+
+    def actions(self):
+        return [self.take_snapshot] * 4 + [self.roll_back, self.change_second, self.change_second, self.grow]
+
     def keep_acting(self):
-        actions = [self.take_snapshot] * 4 + [self.roll_back, self.change_second, self.change_second]
-        actions.append(self.grow)
+        actions = self.actions()
         while True:
             time.sleep(self.random.uniform(0.05, 0.6))
             self.world.tenants_may_act.wait()
@@ -112,12 +118,21 @@ class Tenant:
             self.cluster.insist("volume", "flatten", self.second, *QUICKLY)
             self.parent = None
         elif self.second in self.guests:
-            self._stop_guest(self.second)
-            self.cluster.insist("volume", "delete", "--purge", self.second, "--with-snapshots", *QUICKLY, done=GONE)
-            self.snapshots, self.parent = own, None
+            self.delete_second()
         elif own and self.random.random() < 0.7:
-            self.parent = self.random.choice(own)
-            self.cluster.insist("volume", "clone", self.parent, self.second, done=EXISTS)
-            self._start_guest(self.second, ["snapshot", self.parent])
+            self.clone(self.random.choice(own))
         else:
             self.create(self.second)
+
+    def clone(self, snapshot):
+        self.parent = snapshot
+        self.cluster.insist("volume", "clone", snapshot, self.second, done=EXISTS)
+        self._start_guest(self.second, ["snapshot", snapshot])
+
+    def delete_second(self):
+        self._stop_guest(self.second)
+        self.cluster.insist("volume", "delete", "--purge", self.second, "--with-snapshots", *QUICKLY, done=GONE)
+        self.forget_second()
+
+    def forget_second(self):
+        self.snapshots, self.parent = [name for name in self.snapshots if name.startswith(f"{self.name}@")], None

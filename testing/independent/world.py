@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from cluster import EXISTS, PATIENCE, Stuck, wait_until
 from guest import Guest
 from host import VOLUME_IDS, Ended, Host
+from keeper import Keeper
 from record import NEVER, Record
 from tenant import Tenant
 from workload import DENSE, MIB, Shape, cover, request, spread
@@ -53,6 +54,11 @@ class World:
         ]
         for tenant in self.tenants:
             self.spawn(tenant.keep_acting)
+        self.tenants_may_act.set()
+
+    def admit_keeper(self, most_snapshots):
+        self.tenants.append(keeper := Keeper(self, self.new_name("k"), most_snapshots))
+        self.spawn(keeper.keep_acting)
         self.tenants_may_act.set()
 
     def new_name(self, stem):
@@ -196,6 +202,7 @@ class World:
         listed = [volume["name"] for volume in volumes]
         listed += [describe(volume) for volume in volumes if volume["name"] in owners]
         listed += [f"{s['volume']}@{s['name']}" for s in self.cluster.json("snapshot", "list")]
+        listed = [name for name in listed if not any(tenant.is_unlisted(name) for tenant in self.tenants)]
         expected = [*self.guests, *(name for tenant in self.tenants for name in tenant.names())]
         self.record.listings.append([time.monotonic(), expected, listed])
         reader = self.spawn(self._read_back)

@@ -9,11 +9,11 @@ A separate model run that tested [the earlier fix](bug-cancelled-flattening-eras
 **The fix.** The check now guards the order itself. Each of the clone's groups is told to drop only within five seconds of a moment at which the groups that its copies came from counted as verified.
 If one of those is damaged, that group keeps its copies, and `status` says so. The first reading of all parents stays, so that damage which is already there costs no copy at all.
 
-To demand that all the parents' groups count at once would never end for large ones, which a drive reads in turn. A group that draws on several has the same trouble, as in a clone of a clone.
-So if their readings do not count at once they are all repeated, and may then lie twice as far apart as they did.
+That saved eight of the script's twelve blocks. The other four were in the slow group, and rotted after its verification had passed them. So a reading is now dated from its start.
+One that took over ten seconds is made again, and then counts if it took at most twice as long. To demand ten seconds would never end for a large parent.
 
-**The cost.** A parent that takes over ten seconds to read is read twice. That was not timed. No format changed.
+**The cost.** A parent that takes over ten seconds to read is read twice, with a pause of 12 s. No format changed.
 
-**What is left.** Rot on three drives during a verification itself, as for every erasure, or within that wider span.
+**What is left.** Rot on three drives during the last reading itself, [as for every erasure](verdicts-on-drives-and-copies.md).
 
-**The test** is `no_copies_are_dropped_on_a_reading_that_has_grown_old`, and the planted bug `copies-are-dropped-on-an-old-reading`.
+**The tests** are `no_copies_are_dropped_on_a_reading_that_has_grown_old` and `a_reading_that_took_long_is_made_again…`. The planted bugs are `copies-are-dropped-on-an-old-reading` and `slow-reading-clears-a-drop`.

@@ -56,7 +56,7 @@ At the first row's rate, about 0.5 to 5 groups then wait, until the dead drives 
 ## What is left
 
 A drive that silently loses the whole journal block has lied, and has no doubt. With rot on a second drive and a late third, the write is still lost.
-`trust-survivor` in that last wait takes back all the third's unsettled writes, even intact ones. Keeping those up to the first damaged one would be better. It matters only if the last writes have rotted on all three drives.
+`trust-survivor` in that last wait takes back all the third's unsettled writes, even intact ones. That is [fixed](bug-trust-takes-back-saved-writes.md).
 The models have no torn writes, so they do not check this rule.
 
 **Tests.** The stories `last-write-rots-on-two-and-the-third-is-late` and `last-record-rots-on-two-and-the-third-is-late`, the simulator's `story/doubts.rs`, the replica's `copy/doubt/tests.rs` and the store's `dropped.rs`.

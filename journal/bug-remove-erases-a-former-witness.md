@@ -27,7 +27,7 @@ A primary has no reports, so it judges merges by the record's half of the rule, 
 **The cost.** Every move reads its group once more on the primary. Draining a former witness takes as long as the group's rebuild. Without a witness, deleted snapshots keep their space while a copy is out.
 None was timed. No stored or sent byte changed, and `status` has a new field, `in_use`.
 
-**What is left.** Rot on three drives during the verification itself, or during the catch-up that relieves a witness. A former witness that is short of room still gives way, if no copy has asked for it.
+**What is left.** Rot on three drives during the verification itself. A former witness [now waits for one too](bug-witness-erases-itself-unverified.md).
 
 **Tests.** In the manager's `erasure.rs`: `a_former_witness_is_not_removed…`, `the_source_of_a_move_stays…`, `merges_wait_for_an_old_copy_without_a_witness…`, `a_drain_waits_until_a_copy_that_was_let_go…` and
 `a_scrub_waits_for_a_drive_that_is_only_a_witness`. The second replaces a test which demanded that a move go unverified.

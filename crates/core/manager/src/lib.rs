@@ -38,6 +38,7 @@ mod sizes;
 mod slow_commits;
 pub mod synthetic;
 mod twins;
+mod verifications;
 
 pub use config::Config;
 pub use decide::spellings::plain as plain_name;

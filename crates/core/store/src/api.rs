@@ -135,7 +135,8 @@ pub struct Read {
     pub with_data: bool,
 }
 
-/// Lists, in key order, a group's objects that hold a block newer than `newer_than`.
+/// Lists, in key order, a group's objects that hold a block newer than `newer_than`. From zero it lists
+/// them all, since a marker may have that version.
 ///
 /// It may list more than that, never fewer, and never an object that has no block at all. It may
 /// have to read the index, and then judges each object as it is at some moment before the answer.

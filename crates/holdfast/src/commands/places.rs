@@ -39,6 +39,11 @@ pub struct Drain {
     /// Put it back in service instead, after a drain, a removal or a limp.
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,
+    /// Also have groups stop waiting for last writes that only its absent drives may have. Those are lost for ever.
+    // Lets a stalled group go on; there is no gain to measure. Off because the drive may yet bring those
+    // writes back. Give it when the drive is gone for good. See journal/bug-plain-drain-gives-blocks-up.md.
+    #[arg(long, conflicts_with = "cancel")]
+    give_up_blocks: bool,
 }
 
 #[derive(clap::Args)]
@@ -107,7 +112,8 @@ impl Drain {
             eprintln!("No longer drained: {}.", client.undrain(&place)?);
             return Ok(());
         }
-        let place = client.drain(&place)?;
+        let place =
+            if self.give_up_blocks { client.give_up(&place) } else { client.drain(&place) }?;
         eprintln!("Draining {place}. `holdfast status` shows how far it has got.");
         if self.wait {
             let may_have_lost_blocks = await_drain(&client, &place, self.timeout)?;
@@ -131,6 +137,9 @@ impl Remove {
             "This goes on if the command is interrupted, unless you run `holdfast job cancel {}`.",
             job.id
         );
+        if self.give_up_blocks {
+            client.give_up(&place)?;
+        }
         match await_drain(&client, &place, self.timeout) {
             // The managers end the drain as they remove it.
             _ if client.show_job(&job.id)?.state == JobState::Done => {}

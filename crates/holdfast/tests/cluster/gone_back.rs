@@ -118,3 +118,18 @@ fn a_gateways_receipts_outlast_its_reloads() -> Result<()> {
     await_stall(&cluster, "a gateway was told of saved writes")?;
     cluster.finish()
 }
+
+/// Losing the marks stands for the second or so in which the managers have yet to hear of a write.
+#[test]
+#[should_panic(expected = "saved blocks read as older data")]
+fn known_bug_drives_that_all_go_back_before_a_mark_pass_for_current() {
+    let (mut cluster, _disk) = imaged().unwrap();
+    cluster.cut_power(&[&SERVERS[..], &["gateway1"]].concat(), 1).unwrap();
+    lose_the_marks(&mut cluster).unwrap();
+    cluster.roll_back_drive(&cluster.drive_paths().unwrap()[2]).unwrap();
+    start_all_but_the_third_on_two_images(&mut cluster).unwrap();
+    cluster.start(&SERVERS[2..]).unwrap();
+    let is_older = expect_at(&mut open(&cluster, "db").unwrap(), 0, &noise(0, MIB)).is_ok();
+    cluster.finish().unwrap();
+    assert!(!is_older, "saved blocks read as older data");
+}

@@ -30,7 +30,7 @@ impl World<'_> {
             missing.iter().map(|drive| Place { kind: PlaceKind::Drive, name: drive.to_string() })
         };
         for place in places() {
-            self.send_errand(millis(1), Request::Drain { place }, None, Purpose::Stray);
+            self.send_errand(millis(1), Request::GiveUp { place }, None, Purpose::Stray);
         }
         self.run_for(millis(3000))?;
         for place in places() {
@@ -170,6 +170,25 @@ mod tests {
             };
             world.hatch(("directed", plot)).and_then(|()| world.judge()).unwrap();
             assert_eq!(world.excuses.lost_blocks() > 0, seed % 2 == 0, "a record is rebuilt");
+        }
+    }
+
+    /// Only the third copy knows that the write was whole. Its data is rotten there too.
+    #[test]
+    fn a_trusted_survivor_does_not_take_back_a_write_that_it_doubts() {
+        for seed in [1, 3] {
+            let mut world = World::new(Scenario::draw(seed, Some(Profile::SharedTails)), None);
+            world.boot().unwrap();
+            world.write_everything();
+            let plot: Plot = |world, [a, b, c]| {
+                let harms =
+                    [(a, Harm::RotWithSeals), (b, Harm::RotWithSeals), (c, Harm::RotOfData)];
+                harm_the_last_write(world, harms, &[])?;
+                world.read_everything();
+                world.quiesce()
+            };
+            world.hatch(("directed", plot)).and_then(|()| world.judge()).unwrap();
+            assert_eq!(world.excuses.lost_blocks(), 1);
         }
     }
 

@@ -49,6 +49,8 @@ pub(super) fn harm_the_last_write<const N: usize>(
 pub(super) enum Harm {
     Rot,
     RotWithSeals,
+    #[cfg(test)]
+    RotOfData,
     LostWithoutTrace,
 }
 
@@ -70,8 +72,10 @@ pub(super) fn harm_a_write<const N: usize>(
         world.list_as_harmed(slot, store.identity().drive);
         let mut image = world.slots[slot].drive.image().clone();
         let rot = [if world.scenario.seed == ZEROS_SEED { 0 } else { 0xa5 }; BLOCK as usize];
-        let part = match world.scenario.seed % 2 {
-            0 => &store.layout().data,
+        let part = match (harm, world.scenario.seed % 2) {
+            #[cfg(test)]
+            (Harm::RotOfData, _) => &store.layout().data,
+            (_, 0) => &store.layout().data,
             _ => &store.layout().journal,
         };
         for block in world.blocks_written_since(slot, &before) {

@@ -269,6 +269,10 @@ pub enum Request {
     Drain {
         place: Place,
     },
+    /// A drain that also ends the wait of groups whose last writes only its absent drives may have.
+    GiveUp {
+        place: Place,
+    },
     /// Puts it back in service after a drain or a removal.
     Undrain {
         place: Place,

@@ -73,6 +73,7 @@ impl Bar {
             Request::Rollback { snapshot, .. } => Self::Disposal(id(&snapshot.volume)?),
             Request::Flatten { name } => Self::Flattening(id(name)?),
             Request::Drain { .. }
+            | Request::GiveUp { .. }
             | Request::Remove { .. }
             | Request::Job(JobRequest::Remove { .. }) => Self::Drains,
             Request::StartMaintenance { .. } => Self::Maintenance,

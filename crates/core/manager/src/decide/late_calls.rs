@@ -123,6 +123,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
             edit.keys().filter_map(group).collect()
         }
         Request::Drain { place }
+        | Request::GiveUp { place }
         | Request::Undrain { place }
         | Request::StartMaintenance { place, .. }
         | Request::EndMaintenance { place } => {

@@ -11,6 +11,7 @@ use holdfast_map::{AcceptedLoss, GroupRecord, VolumeSpec};
 use holdfast_wire::control::{CopyState, DriveState, Stall};
 
 use super::placement::Placer;
+use super::rebuild::awaited_for_tail;
 use super::rebuild::racks;
 use super::{Step, affected, erasure};
 use crate::api::{AcceptLoss, Affected, DriveCondition, Duty, Error, ErrorKind};
@@ -182,6 +183,33 @@ fn with_trusted_survivor(view: View, group: &GroupRecord) -> Result<Option<Group
             Err(ErrorKind::Conflict.because(why))
         }
     }
+}
+
+/// The next batch of groups that are to stop waiting for the last writes on those of the drives that are away.
+pub fn give_up_tails(
+    view: View,
+    drives: impl Iterator<Item = DriveId>,
+) -> Result<Option<Edit>, Error> {
+    let mut changed = BTreeMap::new();
+    for drive in drives.filter(|&drive| !view.is_up(drive)) {
+        let waits = |group: &&GroupRecord| {
+            // One that has just had another drive given up has yet to say what it still waits for.
+            let may_wait = !group.tail_given_up_on.is_empty() && view.stall(group.id).is_none();
+            !group.tail_given_up_on.contains(&drive)
+                && (awaited_for_tail(view, group).contains(&drive)
+                    || (may_wait && !view.is_serving(group) && group.may_hold_blocks(drive)))
+        };
+        for group in view.map.groups_listing(drive).map(|id| &view.map.groups[&id]).filter(waits) {
+            if let Some(opening) = view.opening_anywhere(drive) {
+                let why = format!("drive {drive} may be returning. {}", opening.advice());
+                return Err(ErrorKind::Unavailable.because(why));
+            }
+            let next = || GroupRecord { config: group.config + 1, ..group.clone() };
+            changed.entry(group.id).or_insert_with(next).tail_given_up_on.insert(drive);
+        }
+    }
+    let batch = changed.into_values().take(GROUPS_AT_ONCE);
+    Ok(batch.map(|next| view.map.put(Record::Group(next))).reduce(Edit::and))
 }
 
 /// The members and witnesses that nobody can ask whether they have more than those that go on.

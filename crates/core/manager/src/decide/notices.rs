@@ -10,11 +10,10 @@ use std::time::Duration;
 use holdfast_block::DriveId;
 
 use super::balance::{self, FULLEST};
-use super::rebuild::{awaited_for_tail, has_work_waiting, racks};
-use super::{Step, erasure, tokens};
+use super::rebuild::{has_work_waiting, racks};
+use super::{Step, erasure, loss, tokens};
 use crate::COPIES;
 use crate::api::{DriveCondition, Duty, Error, ErrorKind, Place, PlaceKind};
-use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
 
@@ -24,68 +23,58 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 type Outcome = Result<Step<Place>, Error>;
 
-/// `seen` is the revision that the caller saw before its first try.
-pub fn drain(view: View, place: &Place, seen: Option<Revision>) -> Outcome {
+pub fn drain(view: View, place: &Place) -> Outcome {
     let scope = find(view, place)?;
-    match draining(view, &scope, seen) {
-        // Its copies have nowhere to go, so only the wait for them ends.
-        Err(_) if holds_up_a_merge(view, &scope) => Ok(change(view.map, &scope, |it| {
-            it.drained_while_away.extend(view.map.drives_in(&scope));
-        })),
-        notices => notices.map(|notices| change(view.map, &scope, |it| *it = notices)),
+    drain_or_end_waits(view, &scope, || holds_up_a_merge(view, &scope))
+}
+
+/// The consent is to the waits of the moment, so nothing of it outlasts them.
+pub fn give_up(view: View, place: &Place) -> Outcome {
+    let scope = find(view, place)?;
+    let drives = || view.map.drives_in(&scope);
+    match loss::give_up_tails(view, drives())? {
+        Some(edit) => Ok(Step::Edit(edit)),
+        None if drives().all(|it| erasure::is_given_up(view, it)) => Ok(Step::Done(scope.place())),
+        None => drain_or_end_waits(view, &scope, || true),
     }
 }
 
-/// Or a flattening.
+fn drain_or_end_waits(view: View, scope: &Scope, is_awaited: impl Fn() -> bool) -> Outcome {
+    let drives = || view.map.drives_in(scope);
+    match draining(view, scope) {
+        // Its copies have nowhere to go, so only the wait for them ends.
+        Err(_) if drives().all(|drive| is_dead(view, drive)) && is_awaited() => {
+            Ok(change(view.map, scope, |it| it.drained_while_away.extend(drives())))
+        }
+        notices => notices.map(|notices| change(view.map, scope, |it| *it = notices)),
+    }
+}
+
+/// Or a flattening, or did so until a drain ended that.
 fn holds_up_a_merge(view: View, scope: &Scope) -> bool {
     let mut groups = view.map.drives_in(scope).flat_map(|drive| view.map.groups_on(drive));
-    view.map.drives_in(scope).all(|drive| is_dead(view, drive))
-        && groups.any(|id| has_work_waiting(view, &view.map.groups[&id]))
+    groups.any(|id| has_work_waiting(view, &view.map.groups[&id]))
+        || view.map.notices.drained_while_away.iter().any(|&it| view.map.covers(scope, it))
 }
 
-fn draining(view: View, scope: &Scope, seen: Option<Revision>) -> Result<Notices, Error> {
-    let (mut notices, drives) = (view.map.notices.clone(), view.map.drives_in(scope));
-    let has_changed = |topic| seen.is_some_and(|seen| view.map.last_change(topic) > seen);
-    if !notices.draining.contains(scope) {
-        let room = check_room_elsewhere(view, scope);
-        if room.is_err() && holds_up_a_tail(view, scope) {
-            // Its copies have nowhere to go, so only the wait for them ends.
-            notices.drained_while_away.extend(drives);
-            return Ok(notices);
-        }
-        room?;
-    } else if view.map.duties_around(scope).iter().any(has_changed) {
-        // A repeat of the call that began the drain says nothing of what has gone dark since.
-        return Ok(notices);
+fn draining(view: View, scope: &Scope) -> Result<Notices, Error> {
+    let mut notices = view.map.notices.clone();
+    if notices.draining.insert(scope.clone()) {
+        check_room_elsewhere(view, scope)?;
     }
-    notices.draining.insert(scope.clone());
-    notices.drained_while_away.extend(drives.filter(|&drive| is_dead(view, drive)));
     Ok(notices)
 }
 
 /// Begins a drain, at whose end the managers remove the place.
-pub fn begin_removal(
-    view: View,
-    place: &Place,
-    seen: Option<Revision>,
-) -> Result<Step<Scope>, Error> {
+pub fn begin_removal(view: View, place: &Place) -> Result<Step<Scope>, Error> {
     let (map, scope) = (view.map, super::slots::find_to_remove(view, place)?);
     let is_noted = map.notices.draining.contains(&scope);
     if !is_noted && map.drives_in(&scope).all(|it| map.duty(it) == Duty::Removed) {
         return Ok(Step::Done(scope));
     }
-    let mut notices = draining(view, &scope, seen)?;
+    let mut notices = draining(view, &scope)?;
     notices.removing.extend(notices.draining.get(&scope).cloned());
     Ok(save(map, notices).map_or(Step::Done(scope), Step::Edit))
-}
-
-/// Or did, until a drain ended that.
-fn holds_up_a_tail(view: View, scope: &Scope) -> bool {
-    let awaited = view.map.groups.values().flat_map(|it| awaited_for_tail(view, it));
-    view.map.drives_in(scope).all(|drive| is_dead(view, drive))
-        && awaited
-            .chain(&view.map.notices.drained_while_away)
-            .any(|&drive| view.map.covers(scope, drive))
 }
 
 fn is_dead(view: View, drive: DriveId) -> bool {

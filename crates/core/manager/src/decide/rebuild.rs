@@ -155,14 +155,12 @@ pub fn awaited_for_tail<'a>(view: View<'a>, group: &GroupRecord) -> &'a [DriveId
 /// No grace period ends this wait: a copy that returned after it would be overwritten.
 fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
     let missing = awaited_for_tail(view, group);
-    // A drive can be removed only once its groups serve without it, so a drain must do.
     let is_away = |drive| !view.is_up(drive) && view.opening_anywhere(drive).is_none();
-    let is_drained = |drive| view.map.notices.drained_while_away.contains(&drive) && is_away(drive);
     let only_doubts = matches!(view.stall(group.id), Some(Stall::TailInDoubt { .. }));
     // One that has failed to open may only be late.
     let is_gone = |drive| {
         erasure::is_given_up(view, drive)
-            || is_drained(drive)
+            || group.tail_given_up_on.contains(&drive)
             || (only_doubts && is_away(drive) && has_new_drive_in_its_slot(view, drive))
     };
     !missing.is_empty() && missing.iter().copied().all(is_gone)

@@ -143,6 +143,7 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
         | FinishUpgrade(_)
         | Scrub
         | Drain { .. }
+        | GiveUp { .. }
         | Undrain { .. }
         | FindToRemove { .. }
         | Remove { .. }

@@ -294,7 +294,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
                  answers, and only a missing drive can tell whether they were saved",
             ),
             format!(
-                "{} If they are gone for good, `holdfast drain` gives them up. That loses nothing, \
+                "{} If they are gone for good, `holdfast drain --give-up-blocks` gives them up. That loses nothing, \
                  unless a saved write has rotted on all the others.",
                 bring_back()
             ),
@@ -302,7 +302,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::SurvivorIsDamaged => status.critical(
             stalled("some of the last writes are damaged on every copy that is left. The rest may be read"),
             format!(
-                "{} If they are gone for good, `holdfast drain` gives them up. The damaged blocks \
+                "{} If they are gone for good, `holdfast drain --give-up-blocks` gives them up. The damaged blocks \
                  then read as errors until they are rewritten.",
                 bring_back()
             ),

@@ -1,8 +1,9 @@
 //! Frees what a flattening had copied before it was called off.
 //!
 //! Invariant: the clone has not read those blocks from its parents since, so they may have rotted there unseen. A group is
-//! told to drop its copies only just after the groups that they came from have been read in full. No drop can be undone,
-//! so all the parents are read once before the first. A manager that restarts begins its readings again.
+//! told to drop its copies only just after the groups that they came from have been read in full, and not much more slowly than
+//! the time before. No drop can be undone, so all the parents are read once before the first. A manager that restarts
+//! begins its readings again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,11 +15,14 @@ use holdfast_wire::control::{CopyReport, LayerMerge, LayerTask};
 use crate::decide::{affected, clones, layers};
 use crate::fleet::View;
 use crate::mirror::{Edit, Leftovers, VolumeRecord};
+use crate::verifications::LAPSED_AFTER;
 
 /// Well within the time for which a verification counts.
 const PERIOD: Duration = Duration::from_millis(500);
 /// Time enough for a few of the primary's reports, each of which is answered with the task.
 const CLEARED_FOR: Duration = Duration::from_secs(5);
+/// A first reading that takes longer is made again.
+const QUICK: Duration = Duration::from_secs(10);
 
 /// For each clone as a whole, or for one of its groups.
 type Readings = BTreeMap<(VolumeId, Option<GroupId>), Reading>;
@@ -32,10 +36,10 @@ pub struct LeftoverChecks {
     look_at: Time,
 }
 
-#[derive(Default)]
 struct Reading {
-    /// When each of the parents' groups was last seen to be verified.
-    verified: BTreeMap<GroupId, Time>,
+    /// Its first blocks were read then. A repeat waits until the last verifications have lapsed.
+    begins: Time,
+    verified: BTreeSet<GroupId>,
     /// How long ago that may be. Large groups never finish together, so each repeat allows for more.
     allowed_age: Duration,
 }
@@ -76,7 +80,7 @@ impl LeftoverChecks {
         }
         let key = (clone.spec.id, None);
         let sources = clone.history.parents.iter().flat_map(|it| it.groups.clone()).collect();
-        let mut reading = before.remove(&key).unwrap_or_default();
+        let mut reading = before.remove(&key).unwrap_or_else(|| Reading::at(view.now));
         let is_read = self.read(view, &mut reading, &sources);
         self.readings.insert(key, reading);
         let mut next = is_read.then(|| clone.clone())?;
@@ -97,6 +101,8 @@ impl LeftoverChecks {
         let left =
             &clone.history.merging.as_ref().filter(|it| drops_copies(&it.layer_task))?.groups;
         let (id, has_suffered) = (clone.spec.id, !affected::losses(view.map, clone).is_empty());
+        // The verifications of the first reading may still count.
+        let begins = before.get(&(id, None)).map_or(view.now, |it| it.begins);
         let mut needed = 0;
         for (stripe, &group) in (0..).zip(&clone.spec.groups).filter(|it| left.contains(it.1)) {
             let sources = sources_of(clone, stripe);
@@ -106,7 +112,7 @@ impl LeftoverChecks {
                 self.cleared.remove(&(id, group));
                 needed += 1;
             } else if may_merge(view, &group) && !self.cleared.contains_key(&(id, group)) {
-                let mut reading = before.remove(&(id, Some(group))).unwrap_or_default();
+                let mut reading = before.remove(&(id, Some(group))).unwrap_or(Reading::at(begins));
                 if self.read(view, &mut reading, &sources) && reading.conclude(view.now) {
                     self.cleared.insert((id, group), view.now + CLEARED_FOR);
                 }
@@ -123,20 +129,28 @@ impl LeftoverChecks {
 
     /// Says whether all of them have been read, and still serve.
     fn read(&mut self, view: View, reading: &mut Reading, sources: &BTreeSet<GroupId>) -> bool {
+        if view.now < reading.begins {
+            return false;
+        }
         let is_verified = |id: &GroupId| said(view, id).is_some_and(|it| it.is_verified);
         let is_serving = |id| view.map.groups.get(id).is_some_and(|it| view.is_serving(it));
         let verified = &mut reading.verified;
-        verified.extend(sources.iter().filter(|it| is_verified(it)).map(|&id| (id, view.now)));
-        self.to_verify.extend(sources.iter().filter(|id| !verified.contains_key(id)));
-        sources.iter().all(|id| verified.contains_key(id) && is_serving(id))
+        verified.extend(sources.iter().filter(|it| is_verified(it)));
+        self.to_verify.extend(sources.iter().filter(|id| !verified.contains(id)));
+        sources.iter().all(|id| verified.contains(id) && is_serving(id))
     }
 }
 
 impl Reading {
+    fn at(begins: Time) -> Self {
+        Self { begins, verified: BTreeSet::new(), allowed_age: QUICK }
+    }
+
     /// Says whether all of it is recent enough. If not, it begins again.
     fn conclude(&mut self, now: Time) -> bool {
-        let age = now - std::mem::take(&mut self.verified).into_values().min().unwrap_or(now);
-        age <= std::mem::replace(&mut self.allowed_age, age * 2)
+        let age = now - self.begins;
+        let next = Self { allowed_age: age * 2, ..Self::at(now + LAPSED_AFTER) };
+        age <= std::mem::replace(self, next).allowed_age
     }
 }
 

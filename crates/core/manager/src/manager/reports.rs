@@ -81,7 +81,18 @@ impl Manager {
         }
         let unsettled = self.unsettled_copies(&report);
         self.fleet.hear_shard(now, shard, report);
-        unsettled.into_iter().for_each(|(drive, group)| self.verify_for_surplus(now, drive, group));
+        for (drive, group) in unsettled {
+            self.verify_for_surplus(now, drive, group);
+            if let Some(group) = self.map.groups.get(&group)
+                && erasure::may_release_delta(self.view(now), group, drive)
+            {
+                self.orders.entry(shard).or_default().releases.insert((
+                    drive,
+                    group.id,
+                    group.config,
+                ));
+            }
+        }
         self.date_reports(now, shard);
     }
 
@@ -152,7 +163,9 @@ impl Manager {
         let bays = report.drives.iter().filter(|_| self.session.has_map());
         (bays.flat_map(|bay| bay.copies.iter().filter_map(|copy| Some((bay.drive?, copy)))))
             .filter(|(_, it)| {
-                !self.map.summary(it.group).is_regular || erasure::as_let_go(it).is_some()
+                !self.map.summary(it.group).is_regular
+                    || erasure::as_let_go(it).is_some()
+                    || erasure::tells_of_a_delta(it)
             })
             .map(|(drive, copy)| (drive, copy.group))
             .collect()

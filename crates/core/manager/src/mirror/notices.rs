@@ -16,8 +16,8 @@ use crate::api::{Duty, Place, PlaceKind};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notices {
     pub draining: BTreeSet<Scope>,
-    /// Drives that were already away when an operator drained them, which says that they will not return.
-    /// Each is struck out if it does. A drive that goes dark during its drain is not among them.
+    /// Dead drives that an operator has drained although their copies have nowhere to go. Merges no longer
+    /// wait for them. Each is struck out if it returns.
     pub drained_while_away: BTreeSet<DriveId>,
     pub maintenance: BTreeMap<Scope, Window>,
     /// By id, so that a server's or a rack's name can be used again.

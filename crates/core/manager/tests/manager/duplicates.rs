@@ -1,10 +1,11 @@
 //! A drive that was copied to another medium takes its original's place only if no group needs that.
 
-use holdfast_manager::api::{DriveCondition, DriveStatus};
+use holdfast_manager::api::{DriveCondition, DriveStatus, MapRebuildState};
 use holdfast_map::{Endpoint, Start};
 use holdfast_wire::control::{Author, LeaseRequest, Medium, Past, Standing, Starter, ToManager};
 
 use crate::map::without;
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::server::Bay;
 use crate::world::World;
 
@@ -81,6 +82,33 @@ fn an_earlier_start_of_a_drive_gets_no_lease_and_changes_no_group() {
     }
 }
 
+/// Its manager has accepted it, and another then counts the clone's start before etcd has the swap.
+#[test]
+fn a_proposal_that_a_later_start_overtakes_changes_no_group() {
+    for is_overtaken in [false, true] {
+        let mut world = World::healthy(3, 3, 1);
+        let record = world.groups().remove(0);
+        let server =
+            world.servers.iter().position(|it| it.bays[0].drive == record.primary).unwrap();
+        let (from, starts) = (world.servers[server].id, world.servers[server].bays[0].starts);
+        let proposal = (Author { drive: record.primary, starts }, without(&record, 1));
+        world.script.nobody_reports = true;
+        world.managers[0].held_edits = Some(Vec::new());
+        world.tell(0, Endpoint::Shard(from), ToManager::Propose(vec![proposal]));
+        world.servers[server].bays[0].starts += u64::from(is_overtaken);
+        let enrolment = world.servers[server].enrolment(0);
+        world.tell(1, Endpoint::Shard(from), ToManager::Enrol(enrolment));
+        (0..20).for_each(|_| world.tick());
+        assert_eq!(
+            world.servers[server].bays[0].known_starts,
+            Some(starts + u64::from(is_overtaken))
+        );
+        world.release_edits(0);
+        world.run(2);
+        assert_eq!(world.groups()[0].config == record.config, is_overtaken);
+    }
+}
+
 #[test]
 fn a_displaced_drive_stands_aside_too_unless_an_operator_has_vouched_for_it() {
     for (past, starts, others_run, expected) in [
@@ -116,4 +144,39 @@ fn the_report_of_an_earlier_start_shows_no_drive() {
         let is_up = |it: &&_| matches!(it, DriveStatus { condition: DriveCondition::Up, .. });
         assert_eq!(world.status(0).drives.iter().filter(is_up).count(), expected);
     }
+}
+
+/// Its clone made the fifth start and has died, and no drive that answers the rebuild has heard of that.
+#[test]
+#[should_panic(expected = "the original counts as current")]
+fn known_bug_a_woken_original_is_current_once_the_map_has_lost_its_clones_start() {
+    let mut world = World::healthy(3, 3, 1);
+    let catalogs = world.catalogs.entries.clone();
+    (world.servers[0].bays[0].starts, world.servers[0].bays[0].known_starts) = (5, None);
+    world.run(2);
+    lose_etcd_and_managers(&mut world);
+    world.catalogs.entries = catalogs;
+    let bay = &mut world.servers[0].bays[0];
+    (bay.starts, bay.start) = (4, Start::number(4));
+    let routes = world.servers.iter_mut().flat_map(|it| it.routes.values_mut());
+    routes.flat_map(|it| &mut it.sites).for_each(|it| it.start = Start::number(1));
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
+    world.run(5);
+    let is_up = |it: &DriveStatus| it.condition == DriveCondition::Up;
+    assert!(!world.status(0).drives.iter().all(is_up), "the original counts as current");
+}
+
+/// Release 2 recorded no footing, and the names of its medium were copied with the disk.
+#[test]
+#[should_panic(expected = "the clone is believed")]
+fn known_bug_a_clone_from_release_2_is_believed_if_it_is_upgraded_first() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers.iter_mut().for_each(|it| it.up = false);
+    world.run(5);
+    let clone = &mut world.servers[0];
+    (clone.up, clone.bays[0].starter, clone.bays[0].known_starts) = (true, starter(2, None), None);
+    clone.bays[0].past = Past::Recorded;
+    world.run(2);
+    assert!(world.servers[0].bays[0].known_starts.is_some());
+    assert_ne!(world.servers[0].bays[0].standing, Standing::Clear, "the clone is believed");
 }

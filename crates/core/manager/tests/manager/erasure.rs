@@ -682,6 +682,27 @@ fn a_former_witness_is_not_removed_while_it_has_the_third_copy_of_saved_writes()
     }
 }
 
+/// It is relieved by the third copy, or has left for want of room.
+#[test]
+fn a_former_witness_is_released_only_once_a_copy_has_been_read_in_full() {
+    for lacks_room in [false, true] {
+        let (mut world, _) = with_a_pure_witness();
+        (world.script.standbys_report, world.script.slow_verification) = (true, true);
+        world.script.written_in.insert(GroupId(0), world.groups()[0].config);
+        world.servers[3].bays[0].kept.insert(GroupId(0));
+        go_on_with_two(&mut world, GroupId(0), Vec::new());
+        match lacks_room {
+            true => world.servers[3].bays[0].headroom = Headroom::Critical,
+            false => world.script.slow_catch_up = false,
+        }
+        world.run(20);
+        assert!(world.servers[3].bays[0].kept.contains(&GroupId(0)));
+        world.script.slow_verification = false;
+        world.run(5);
+        assert!(world.servers[3].bays[0].kept.is_empty());
+    }
+}
+
 #[test]
 fn a_scrub_waits_for_a_drive_that_is_only_a_witness() {
     let (mut world, _) = with_a_pure_witness();
@@ -728,9 +749,25 @@ fn what_a_flattening_had_copied_is_dropped_only_once_its_parent_has_been_read_in
         assert!(!is_dropped(&world));
         world.servers.iter_mut().for_each(|it| it.bays[0].has_unlisted_damage = has_rotted);
         world.script.slow_verification = false;
-        world.run(10);
+        world.run(20);
         assert_eq!(is_dropped(&world), !has_rotted);
     }
+}
+
+/// What it read first may have rotted by the time that it ends.
+#[test]
+fn a_reading_that_took_long_is_made_again_before_copies_are_dropped() {
+    let (mut world, name) = (world_with("db"), || "vm".to_owned());
+    run(&mut world, [take("db@a"), clone("db@a", "vm"), Request::Flatten { name: name() }]);
+    world.script.slow_verification = true;
+    run(&mut world, [Request::CancelFlatten { name: name() }]);
+    world.run(20);
+    world.script.slow_verification = false;
+    world.run(9);
+    world.servers.iter_mut().for_each(|it| it.bays[0].has_unlisted_damage = true);
+    world.run(10);
+    assert!(world.servers.iter().all(|it| it.merges.is_empty()));
+    assert!(world.status(0).notes.iter().any(|it| it.contains("had copied is kept")));
 }
 
 /// These servers' verifications do not end meanwhile, and their earlier ones have lapsed.

@@ -516,7 +516,10 @@ fn a_damaged_survivor_waits_until_an_operator_gives_the_other_copies_up() {
     assert!(advice.remedy.contains(&away.to_string()) && advice.remedy.contains("holdfast drain"));
 
     let place = Place { kind: PlaceKind::Drive, name: away.to_string() };
-    world.call(0, Request::Drain { place }).unwrap();
+    world.call(0, Request::Drain { place: place.clone() }).unwrap();
+    world.run(2 * GRACE_S);
+    assert!(world.groups()[0].tail_given_up_on.is_empty(), "a plain drain gives nothing up");
+    world.call(0, Request::GiveUp { place }).unwrap();
     world.run(10);
     assert!(!world.groups()[0].tail_given_up_on.is_empty());
     world.script.primaries_say = None;
@@ -533,11 +536,32 @@ fn a_doubted_tail_is_given_up_by_a_drain_although_no_rack_is_to_spare() {
     world.script.primaries_say = Some(CopyState::Stalled(stall));
     world.run(2 * GRACE_S);
     assert!(world.groups()[0].tail_given_up_on.is_empty());
-    assert_says(&world.status(0), "`holdfast drain` gives them up. That loses nothing");
+    assert_says(&world.status(0), "--give-up-blocks` gives them up. That loses nothing");
     let place = Place { kind: PlaceKind::Drive, name: away.to_string() };
-    world.call(0, Request::Drain { place }).unwrap();
+    world.call(0, Request::Drain { place: place.clone() }).unwrap_err();
+    world.call(0, Request::GiveUp { place }).unwrap();
     world.run(10);
     assert!(!world.groups()[0].tail_given_up_on.is_empty());
+}
+
+/// The group says nothing of what it waits for while it takes in the first.
+#[test]
+fn two_drives_can_be_given_up_one_straight_after_the_other() {
+    let mut world = World::healthy(4, 8, 1);
+    let (away, _) = stall_without_the_third_copy(&mut world);
+    let group = world.groups().remove(0);
+    let missing = vec![away, group.counted().find(|&it| it != group.primary).unwrap()];
+    world.servers.iter_mut().for_each(|it| it.up = !missing.contains(&it.bays[0].drive));
+    let stall = Stall::SurvivorIsDamaged { survivor: group.primary, missing: missing.clone() };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.run(2 * GRACE_S);
+    for drive in &missing {
+        assert!(!world.groups()[0].can_spare_the_tails_of(&missing));
+        let place = Place { kind: PlaceKind::Drive, name: drive.to_string() };
+        world.call(0, Request::GiveUp { place }).unwrap();
+        world.script.primaries_say = Some(CopyState::Peering);
+    }
+    assert!(world.groups()[0].can_spare_the_tails_of(&missing));
 }
 
 /// A late drive's name goes to another as the server boots. That one has started only once, or is new.
@@ -587,7 +611,7 @@ fn a_drive_that_goes_dark_during_its_drain_is_waited_for_by_a_damaged_survivor()
         let (survivor, away) = (group.primary, group.members[2].drive);
         let server = world.servers.iter().position(|it| it.bays[0].drive == away).unwrap();
         let drain =
-            Request::Drain { place: Place { kind: PlaceKind::Drive, name: away.to_string() } };
+            Request::GiveUp { place: Place { kind: PlaceKind::Drive, name: away.to_string() } };
         world.servers[server].up = !was_away_before;
         world.run(5);
         let seen = world.status(0).revision;
@@ -599,7 +623,7 @@ fn a_drive_that_goes_dark_during_its_drain_is_waited_for_by_a_damaged_survivor()
         (world.script.primaries_say, world.servers[server].up) =
             (Some(CopyState::Stalled(stall)), false);
         world.run(2 * GRACE_S);
-        world.call_as_of(0, drain.clone(), seen).expect("it is a late repeat");
+        world.call_as_of(0, drain.clone(), seen).expect_err("it is a late repeat");
         world.run(5);
         // Its server is back, but cannot find it yet.
         let server = &mut world.servers[server];
@@ -607,7 +631,7 @@ fn a_drive_that_goes_dark_during_its_drain_is_waited_for_by_a_damaged_survivor()
         server.bays[0].state = DriveState::Failed("no such device".into());
         world.run(15);
         assert!(world.groups()[0].tail_given_up_on.is_empty(), "nobody has given the drive up");
-        assert_says(&world.status(0), "`holdfast drain` gives them up");
+        assert_says(&world.status(0), "`holdfast drain --give-up-blocks` gives them up");
         let seen = world.status(0).revision;
         world.call_as_of(0, drain, seen).unwrap();
         world.run(10);

@@ -156,7 +156,8 @@ fn a_drain_does_not_give_up_the_last_writes_of_a_drive_that_is_opening() {
     boot(&mut world, server);
     world.run(2 * SHORT_WAIT_S);
     let place = Place { kind: PlaceKind::Drive, name: away.to_string() };
-    world.call(0, Request::Drain { place }).unwrap();
+    world.call(0, Request::Drain { place: place.clone() }).unwrap();
+    world.call(0, Request::GiveUp { place }).unwrap_err();
     world.run(10);
     assert!(world.groups()[0].tail_given_up_on.is_empty());
 }

@@ -162,3 +162,16 @@ fn a_cancelled_flattening_gives_its_room_back_before_the_upgrade_is_finished() {
     assert!(is_dropped(&world) && !world.volume(0, Request::Show { name: name() }).merging);
     assert_eq!(world.status(0).active_release, 2);
 }
+
+/// Its gateway has heard of the finish from another manager.
+#[test]
+fn a_ticket_waits_at_a_manager_that_has_yet_to_see_the_upgrade_finish() {
+    let mut world = all_upgraded();
+    start(&mut world, 0, "a", 1);
+    world.volume(0, crate::world::create("db", 1 << 30, 1));
+    let id = world.volume(0, crate::volumes::attach("a", false)).attachments[0].id.parse().unwrap();
+    let before = world.status(0).revision;
+    crate::jobs::gateway_makes(&mut world, holdfast_map::Move::Admit { id, ticket: 1 });
+    let status = world.status(0);
+    assert_eq!((status.healthy, status.revision), (true, before));
+}

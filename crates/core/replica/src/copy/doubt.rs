@@ -71,14 +71,18 @@ pub fn resolve(
     latest: DriveId,
     second: Option<DriveId>,
 ) -> Result<Option<DriveId>, Stall> {
-    // An operator has said that the missing drives are dead. One that returns with more is left alone.
-    if record.open_vote || record.trusted == Some(latest) {
+    if record.open_vote {
         return Ok(second);
     }
     let said = |drive| answers.iter().find(|it| it.0 == drive).expect("it has answered").1;
     let own = as_voter(said(latest));
     let chosen = second.map_or(reached(&own), |it| said(it).head);
-    if !may_be_saved(record, answers, after(chosen, 1)) {
+    // An operator has said that the missing drives are dead. One that returns with more is left alone.
+    let is_trusted = record.trusted == Some(latest);
+    if is_trusted && !(votes(record, latest, said(latest)) && keeps_damaged_writes(record, answers))
+    {
+        return Ok(second);
+    } else if !may_be_saved(record, answers, after(chosen, 1)) {
         return await_missing(record, answers, chosen).map(|()| second);
     }
     let has_more = |&&(drive, said): &&(DriveId, &ReplicaInfo)| {
@@ -88,6 +92,7 @@ pub fn resolve(
             && second::compare(&own, drive, said) == Some(Seconded::AfterRollingForward(drive))
     };
     match answers.iter().filter(has_more).max_by_key(|(_, said)| said.head) {
+        longer if is_trusted => Ok(longer.map(|it| it.0).or(second)),
         Some(&(longer, said)) => await_missing(record, answers, said.head).map(|()| Some(longer)),
         None if may_have_rotted_everywhere(record, answers, after(chosen, 1)) => {
             Err(Stall::NewestIsDamaged { intact: latest })
@@ -99,6 +104,17 @@ pub fn resolve(
 /// Whether the write after this drive's last may be saved. A longer history must then not be cut back to its own.
 pub fn ends_in_doubt(record: &GroupRecord, answers: &Answers, shorter: &ReplicaInfo) -> bool {
     may_be_saved(record, answers, after(reached(shorter), 1))
+}
+
+/// Whether an operator has trusted a copy whose own last writes have rotted with their seal. That it is no old
+/// image does not show them to be unsaved. So a longer history is kept, and its damaged blocks read as errors.
+pub fn keeps_damaged_writes(record: &GroupRecord, answers: &Answers) -> bool {
+    answers.iter().any(|&(drive, said)| {
+        record.trusted == Some(drive)
+            && *said.seals
+            && said.doubted_through > reached(said)
+            && ends_in_doubt(record, answers, said)
+    })
 }
 
 /// Fails if a drive that does not answer may have a saved write after `last`.

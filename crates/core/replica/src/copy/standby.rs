@@ -4,7 +4,9 @@
 //! then a vote may reach back to its term, and an empty drive would seem to show that nothing was
 //! saved during it. It also keeps them while they are the third copy of saved writes, unless its drive
 //! is short of room, and until it has been asked for every block that a counted copy lacks, and has not failed to read one.
+//! The copies may lack blocks without knowing it, so one that has taken any write also waits for a manager's release.
 
+use holdfast_block::{Time, Version};
 use holdfast_map::Term;
 use holdfast_wire::control::Headroom;
 
@@ -14,6 +16,8 @@ use crate::context::Context;
 #[derive(Default)]
 pub struct Standby {
     poll: Option<PrepareRound>,
+    /// Managers repeat a release for as long as it holds.
+    released_at: Option<Time>,
 }
 
 impl Standby {
@@ -23,9 +27,21 @@ impl Standby {
         }
     }
 
+    pub fn handle_release(&mut self, cx: &Context, config: u32) {
+        if config == cx.route.record.config {
+            self.released_at = Some(cx.now());
+        }
+    }
+
     /// Says whether it holds something that it may now erase.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         if !cx.local.store.has_group(cx.group()) || was_let_go(cx) || is_the_third_copy(cx) {
+            self.poll = None;
+            return false;
+        }
+        let is_released =
+            self.released_at.is_some_and(|at| cx.now() - at <= cx.timing().patience());
+        if !is_released && cx.local.store.head(cx.group()) != Version::ZERO {
             self.poll = None;
             return false;
         }
@@ -90,6 +106,14 @@ mod tests {
 
     /// `W` was the witness in config 2, and has been relieved by `counted`. They say that they `need` it.
     fn erases(counted: &[DriveId], needs: &[DriveId]) -> bool {
+        erases_after(counted, needs, |_, _| {})
+    }
+
+    fn erases_after(
+        counted: &[DriveId],
+        needs: &[DriveId],
+        prepare: impl Fn(&mut Context, &mut Standby),
+    ) -> bool {
         let witnessed = record(&[A, B], &[W]);
         let (group, counted, witnesses) = (witnessed.id, counted.to_vec(), Vec::new());
         let relief =
@@ -97,6 +121,7 @@ mod tests {
         let (mut it, mut standby) =
             (Fixture::new(witnessed.after(&relief).unwrap()), Standby::default());
         it.local.id = W;
+        prepare(&mut it.cx(), &mut standby);
         saved_fences::set(&mut it.cx(), VolumeId(1), Some(Fence::default()), None).unwrap();
         standby.tick(&mut it.cx());
         for (drive, body) in it.sent() {
@@ -113,5 +138,17 @@ mod tests {
         assert!(erases(&[A, B, C], &[]));
         assert!(!erases(&[A, B], &[]));
         assert!(!erases(&[A, B, C], &[W]));
+    }
+
+    #[test]
+    fn a_standby_that_has_taken_writes_erases_them_only_if_it_is_released_in_this_config() {
+        for config in [2, 3] {
+            let has_erased = erases_after(&[A, B, C], &[], |cx, standby| {
+                let head = Epoch { config: 2, round: 1 }.at(1);
+                saved_fences::set(cx, VolumeId(2), Some(Fence::default()), Some(head)).unwrap();
+                standby.handle_release(cx, config);
+            });
+            assert_eq!(has_erased, config == 3);
+        }
     }
 }

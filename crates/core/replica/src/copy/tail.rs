@@ -10,7 +10,7 @@ use holdfast_map::GroupRecord;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::ReplicaInfo;
 
-use super::doubt::ends_in_doubt;
+use super::doubt::{ends_in_doubt, keeps_damaged_writes};
 use super::second::{self, Seconded};
 use super::successor::{self, Search};
 use super::votes::{Verdict, holds, proves_old, votes};
@@ -76,6 +76,7 @@ pub fn judge_shared(
     });
     believed.sort_by_key(|(_, said)| said.head);
     let (lacking, others) = believed.split_at(believed.partition_point(|it| it.1.head < own.head));
+    let lacking = if keeps_damaged_writes(record, answers) { &[] } else { lacking };
     // An image from just before a saved write looks the same, but two drives are not both images.
     if let Some(&(drive, said)) = lacking.iter().find(|(_, said)| said.unbroken).or(lacking.get(1))
         && (said.unbroken || !ends_in_doubt(record, answers, said))
@@ -128,6 +129,7 @@ pub fn judge_damaged(
         others.iter().any(|&(it, said)| it == drive && ends_in_doubt(record, answers, said))
     };
     let search = match search {
+        _ if keeps_damaged_writes(record, answers) => Search::Nobody,
         Search::Found(it)
             if record.trusted != Some(it.latest) && is_doubted(it.second.unwrap_or(it.latest)) =>
         {

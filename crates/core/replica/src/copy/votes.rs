@@ -214,7 +214,8 @@ pub fn source(
             && (drive == authority || could_be_whole(said))
             && reaches_the_mark(answers, drive, None)
     });
-    let Some(&(drive, own)) = line.next() else {
+    let next = line.next().filter(|_| !doubt::keeps_damaged_writes(record, answers));
+    let Some(&(drive, own)) = next else {
         return Ok(Source { drive: authority, has_fallback_source: false });
     };
     // A copy that was dropped for being late still shows what was saved. The authority has activated

@@ -9,7 +9,7 @@ use holdfast_wire::control::{Claim, DriveState, FromManager, Holder, Medium, Sta
 use holdfast_wire::{Message, Node};
 
 use crate::scrub::MANAGER;
-use crate::{BLOCKS, formatted, new_shard, run};
+use crate::{BLOCKS, formatted, new_shard, run_answering};
 
 struct Rig {
     shard: Shard,
@@ -42,7 +42,7 @@ impl Rig {
     fn run(&mut self, seconds: u32, standing: Standing, holder: Option<&Holder>) {
         for _ in 0..seconds * 50 {
             self.now = self.now + Duration::from_millis(20);
-            run(&mut self.shard, &mut self.drives, &mut self.now);
+            run_answering(&mut self.shard, &mut self.drives, &mut self.now, |_, _| {});
             while let Some(outgoing) = self.shard.poll_message() {
                 let answer = match outgoing.message {
                     Message::ToManager(ToManager::Claim(Claim { nonce, drive, .. })) => {

@@ -71,9 +71,18 @@ fn answer_claims(shard: &mut Shard, now: Time, holder: Option<&Holder>) {
 }
 
 fn run(shard: &mut Shard, drives: &mut [SimDrive], now: &mut Time) {
+    run_answering(shard, drives, now, |shard, now| answer_claims(shard, now, None));
+}
+
+fn run_answering(
+    shard: &mut Shard,
+    drives: &mut [SimDrive],
+    now: &mut Time,
+    answer: fn(&mut Shard, Time),
+) {
     loop {
         shard.advance(*now);
-        answer_claims(shard, *now, None);
+        answer(shard, *now);
         while let Some((bay, request)) = shard.poll_io() {
             drives[bay.0].submit(*now, request);
         }

@@ -193,10 +193,10 @@ impl Index {
         &self,
         group: GroupId,
         mut objects: std::ops::Range<ObjectId>,
-        version: Version,
+        version: Option<Version>,
     ) -> Option<ObjectId> {
         let end = objects.end;
-        let is_newer = |entries: &[Entry]| entries.iter().any(|it| it.slot.version > version);
+        let is_newer = |entries: &[Entry]| entries.iter().any(|it| Some(it.slot.version) > version);
         for change in self.tails.of(group) {
             if objects.contains(&change.object) && is_newer(&change.entries) {
                 objects.end = change.object;

@@ -3,7 +3,7 @@
 //! Invariant: each object is judged, whole, by what the store holds at one moment between the call
 //! and the answer. A listing that has had to wait goes on in the tree as it is by then.
 
-use holdfast_block::{BlockSet, Layers, ObjectKey, VolumeId};
+use holdfast_block::{BlockSet, Layers, ObjectKey, Version, VolumeId};
 
 use crate::disk::entry::ObjectId;
 use crate::index::id_under;
@@ -69,6 +69,7 @@ impl Listing {
     /// The next object with an entry that is new enough.
     fn next_candidate(&self, state: &State) -> Result<Option<(VolumeId, ObjectId)>, Box<Missing>> {
         let List { group, after, newer_than, .. } = self.list;
+        let newer_than = (newer_than != Version::ZERO).then_some(newer_than);
         let (index, node_at) = (&state.index, |node| self.awaited.node(&state.pager, node));
         for (volume, prefix) in index.volumes.of(group, after.unwrap_or_default().volume) {
             let mut keys = prefix.keys();

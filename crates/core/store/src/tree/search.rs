@@ -18,18 +18,18 @@ const READ_AHEAD: usize = 16;
 pub fn first_newer<'a>(
     children: &[Child],
     keys: &Range<Key>,
-    version: Version,
+    version: Option<Version>,
     node_at: &impl Fn(NodeRef) -> Option<&'a Node>,
 ) -> Result<Option<ObjectId>, Box<Missing>> {
     let candidates = children[children_within(children, keys)].iter();
-    let mut candidates = candidates.filter(|child| child.summary.newest > version);
+    let mut candidates = candidates.filter(|child| Some(child.summary.newest) > version);
     while let Some(child) = candidates.next() {
         let Some(node) = node_at(child.node) else {
             let next = candidates.take(READ_AHEAD).filter(|next| node_at(next.node).is_none());
             return Err(Box::new([child].into_iter().chain(next).copied().collect()));
         };
         let mut own = node.entries[entries::within(&node.entries, keys)].iter();
-        let own = own.find(|entry| entry.slot.version > version).map(|entry| entry.object);
+        let own = own.find(|entry| Some(entry.slot.version) > version).map(|entry| entry.object);
         let before_own = keys.start..own.map_or(keys.end, |object| object.at(0));
         let beneath = match before_own.is_empty() {
             true => None,

@@ -21,9 +21,13 @@ impl Client {
         if status.map_current { Ok(status) } else { Err(ErrorKind::Unavailable.because(why)) }
     }
 
-    /// Each of these five gives the place as the cluster names it, which the waits need.
+    /// Each of these gives the place as the cluster names it, which the waits need.
     pub fn drain(&self, place: &Place) -> Result<Place, Error> {
         self.change(&Call::post(path(place, "drain"), &()))
+    }
+
+    pub fn give_up(&self, place: &Place) -> Result<Place, Error> {
+        self.change(&Call::post(path(place, "drain?give_up_blocks=true"), &()))
     }
 
     pub fn undrain(&self, place: &Place) -> Result<Place, Error> {

@@ -66,7 +66,7 @@ struct DeleteQuery<Id> {
 }
 
 #[derive(Deserialize)]
-struct RemoveQuery {
+struct GiveUpQuery {
     #[serde(default)]
     give_up_blocks: bool,
 }
@@ -304,8 +304,12 @@ fn snapshots(api: &mut Routes) {
 fn places(api: &mut Routes, kind: PlaceKind) {
     let line = |method: &str, action: &str| format!("{method} /v1/{kind}s/{{name}}/{action}");
     let id = |verb: &str| format!("{verb}{kind:?}");
-    let drain = move |core, Path(name)| call(core, Call::Drain { place: Place { kind, name } });
+    let drain = move |core, Path(name), Query(GiveUpQuery { give_up_blocks })| {
+        let place = Place { kind, name };
+        call(core, if give_up_blocks { Call::GiveUp { place } } else { Call::Drain { place } })
+    };
     api.add(&line("POST", "drain"), &id("drain"), "Move every copy off it", drain)
+        .query::<bool>("give_up_blocks", "Also have groups stop waiting for last writes that only its absent drives may have, which are then lost for ever")
         .gives::<Place>();
     let undrain = move |core, Path(name)| call(core, Call::Undrain { place: Place { kind, name } });
     api.add(&line("DELETE", "drain"), &id("undrain"), "Put it back in service", undrain)
@@ -315,7 +319,7 @@ fn places(api: &mut Routes, kind: PlaceKind) {
         api.add(&line("GET", "remove"), "findDriveToRemove", "The drive that a removal by this name means", find)
             .gives::<Place>();
     }
-    let remove = move |core, Path(name), Query(RemoveQuery { give_up_blocks })| {
+    let remove = move |core, Path(name), Query(GiveUpQuery { give_up_blocks })| {
         call(core, Call::Remove { place: Place { kind, name }, give_up_blocks })
     };
     api.add(&line("POST", "remove"), &id("remove"), "Retire it, once it has been drained", remove)

@@ -10,6 +10,7 @@ mod end;
 pub mod gateways;
 
 use holdfast_block::VolumeId;
+use holdfast_format::Release;
 use holdfast_map::{AttachmentId, Attachments, GatewayId, LaneId, Move};
 use holdfast_wire::catalog::Subject;
 
@@ -60,6 +61,10 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     let Proposal { lane, serial, step, .. } = proposal;
     let volume = map.volumes.get(&id).filter(|_| !proposal.may_be_outlived(map))?;
     let before = &volume.attachments;
+    // The gateway may have heard of the upgrade's finish first. Its next report asks again.
+    if matches!(step, Move::Admit { .. }) && map.active_release() < Release::THREE {
+        return None;
+    }
     if let Move::Open { migrates } = step {
         map.attachments_of(volume).may_open(before.at(lane.gateway)?.1, migrates).ok()?;
     }

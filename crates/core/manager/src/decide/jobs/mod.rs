@@ -19,7 +19,6 @@ use super::{Step, checks, clones, erasure, notices, projects};
 use crate::api::{
     Error, ErrorKind, JobInfo, JobListing, JobRequest, JobState, PAGE_ITEMS, Response,
 };
-use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Mirror, Scope, Work};
 
@@ -27,7 +26,7 @@ use crate::mirror::{Mirror, Scope, Work};
 pub fn decide(
     view: View,
     request: &JobRequest,
-    (seen, entropy): (Option<Revision>, u64),
+    entropy: u64,
     first: &mut Option<u64>,
 ) -> Result<Step<Response>, Error> {
     let step = match request {
@@ -48,9 +47,7 @@ pub fn decide(
             return Ok(advance(view, &parse(id)?, entropy)?.map(|()| Response::Done {}));
         }
         JobRequest::Begin { volume, job } => errands::begin(view, (volume, job), entropy, first)?,
-        JobRequest::Remove { place } => {
-            notices::begin_removal(view, place, seen)?.map(JobId::Remove)
-        }
+        JobRequest::Remove { place } => notices::begin_removal(view, place)?.map(JobId::Remove),
     };
     Ok(step.map(|id| answer(view.map, describe(view, &id))))
 }

@@ -175,6 +175,7 @@ impl Call {
                 | Request::AcceptLoss(_)
                 | Request::FinishUpgrade(_)
                 | Request::Drain { .. }
+                | Request::GiveUp { .. }
                 | Request::Remove { .. }
                 | Request::Job(JobRequest::Remove { .. })
         ) || matches!(&self.request, Request::Job(JobRequest::Advance { id }) if is_of_a_place(id));
@@ -218,6 +219,7 @@ pub fn briefly_awaited(request: &Request, map: &Mirror) -> Option<Key> {
         Request::Job(JobRequest::Cancel { id }) => is_of_a_place(id).then_some(Key::Notices),
         Request::Job(JobRequest::Remove { .. })
         | Request::Drain { .. }
+        | Request::GiveUp { .. }
         | Request::Undrain { .. }
         | Request::Remove { .. }
         | Request::StartMaintenance { .. }

@@ -13,7 +13,11 @@ pub fn decide(view: View, call: &mut Call, drawn: u64) -> Result<Step<Response>,
     Ok(match &mut call.request {
         Request::Drain { place } => {
             slots::check_drain(view, place)?;
-            notices::drain(view, place, call.seen)?.map(Response::Place)
+            notices::drain(view, place)?.map(Response::Place)
+        }
+        Request::GiveUp { place } => {
+            slots::check_drain(view, place)?;
+            notices::give_up(view, place)?.map(Response::Place)
         }
         Request::Undrain { place } => notices::undrain(view, place)?.map(Response::Place),
         Request::FindToRemove { place } => {

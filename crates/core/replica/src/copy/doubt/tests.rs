@@ -2,7 +2,7 @@ use holdfast_wire::peer::Lineage;
 
 use super::*;
 use crate::context::fixture::{A, B, C, W, record};
-use crate::copy::tail::{judge_damaged, judge_shared};
+use crate::copy::tail::{Way, judge_damaged, judge_shared};
 use crate::copy::votes::{Verdict, judge, source};
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
@@ -110,6 +110,26 @@ fn a_damaged_history_is_not_cut_back_to_copies_that_doubt_the_rest() {
 
 fn sealing(said: ReplicaInfo) -> ReplicaInfo {
     ReplicaInfo { seals: true.into(), ..said }
+}
+
+#[test]
+fn trust_in_a_copy_whose_seal_has_rotted_keeps_the_longer_history() {
+    let trusting = |it| GroupRecord { trusted: Some(A), ..it };
+    let (three, long) = (trusting(record(&[A, B, C], &[])), copy(7, 0));
+    for dropped in [0, 2] {
+        let short = sealing(copy(5, dropped));
+        let trusted = ReplicaInfo { unbroken: true, ..short.clone() };
+        let answers = [(A, &trusted), (B, &short), (C, &long)];
+        let witness = ReplicaInfo { activated: Epoch::ZERO, ..long.clone() };
+        let witnessed = judge(&trusting(record(&[A, B], &[W])), &[(A, &trusted), (W, &witness)]);
+        let keeps_it = [
+            source(&three, &answers, C, &[C]).unwrap().drive == C,
+            matches!(judge_shared(&three, &answers, (C, &long), &[]), Ok(Way::On)),
+            judge_damaged(&three, &answers, C).is_none(),
+            witnessed == Verdict::RollForward { authority: A, second: W },
+        ];
+        assert_eq!(keeps_it, [dropped > 0; 4]);
+    }
 }
 
 #[test]

@@ -35,11 +35,13 @@ impl Listing<'_> {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_block::{Epoch, Extent, LayerId, Layers, VolumeId};
+    use holdfast_block::{Block, Content, Epoch, Extent, LayerId, Layers, VolumeId};
     use holdfast_map::AcceptedLoss;
+    use holdfast_store::Change;
 
     use super::*;
     use crate::context::fixture::{A, B, C, Fixture, record};
+    use crate::context::{Found, Purpose};
     use crate::copy::metadata;
 
     fn object(volume: u64, index: u32, layer: u32) -> ObjectKey {
@@ -64,6 +66,17 @@ mod tests {
         assert_eq!(of(&[object(1, 20, 1)], false), u32::MAX);
         assert_eq!(of(&[object(2, 0, 0)], true), u32::MAX);
         assert_eq!(of(&[object(1, 1024, 2)], true), u32::MAX);
+    }
+
+    /// A discard that passed over it would leave those blocks as errors.
+    #[test]
+    fn a_look_ahead_finds_an_object_that_has_only_markers_of_no_version() {
+        let (mut it, marked) = (Fixture::new(record(&[A, B, C], &[])), object(1, 20, 0));
+        let blocks = vec![(0, Block { version: Version::ZERO, content: Content::Lost })];
+        it.cx().submit(Change::Restore { object: marked, blocks }, None).unwrap();
+        it.local.list_next(it.route.record.id, object(1, 10, 0), Purpose::Scrub);
+        let [(_, Found::Objects { objects, .. })] = &it.found()[..] else { panic!("no listing") };
+        assert_eq!(objects, &[marked]);
     }
 
     #[test]

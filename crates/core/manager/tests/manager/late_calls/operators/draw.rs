@@ -77,6 +77,7 @@ pub fn kind_of(request: &Request) -> Option<u64> {
         | FinishUpgrade(_)
         | Scrub
         | Drain { .. }
+        | GiveUp { .. }
         | Undrain { .. }
         | Remove { .. }
         | StartMaintenance { .. }

@@ -181,6 +181,16 @@ Those commands are now in `holdfast-lab`.
 - [The managers know that a volume is being filled](unfinished-volumes.md)
 - [An earlier start has no voice](an-earlier-start-has-no-voice.md)
 - [Tests that changed with the fixes for copies](changed-tests-copies.md)
+- [Tests of guests that changed](changed-tests-guests.md)
+- [Changed tests: commands and the map](changed-tests-names.md)
+- [Changed tests: seals and the store](changed-tests-seals.md)
+- [Tests that changed with the fixes of backups, images and OpenStack](changed-tests-stack.md)
+- [What became of the leads about commands and the map](leads-about-commands-and-the-map.md)
+- [What became of the leads about backups and images](leads-of-backups-and-images.md)
+- [The random tenants keep backups](random-tenants-keep-backups.md)
+- [A verdict on each limit of security](review-of-security-limits.md)
+- [Two random operators](two-random-operators.md)
+- [Verdicts on what the journal admitted about drives and copies](verdicts-on-drives-and-copies.md)
 
 ## Bugs
 
@@ -197,11 +207,13 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [The advice for a volume that Cinder calls busy did not work](bug-advised-detach-is-refused.md)
 - [With two racks left, merges waited for ever](bug-advised-drain-is-refused.md)
 - [A repair took an older block from another history](bug-another-history-proves-a-block.md)
+- [A volume that came while a gateway had no descriptors stayed unusable](bug-attach-without-descriptors.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [A backup deleted the last one's snapshot under its reader](bug-backup-deletes-a-snapshot-under-its-reader.md)
 - [A backup succeeded with parts beneath its mount point](bug-backup-lands-beneath-its-mount.md)
 - [A backup that met a lost block was resumed for ever](bug-backup-of-a-lost-block-is-resumed-for-ever.md)
 - [A backup panicked when its gateway was reloaded](bug-backup-panics-when-its-gateway-restarts.md)
+- [`backup run` found nothing due with a hypervisor's credential](bug-backup-run-is-blind-on-a-hypervisor.md)
 - [Backups passed to a later project of the name](bug-backups-pass-to-a-later-project.md)
 - [One bad edit would have crashed every manager](bug-bad-edit-crashes-every-manager.md)
 - [The balancer of a large cluster moved groups in circles](bug-balancer-moves-in-circles.md)
@@ -254,6 +266,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
 - [A detach succeeded because somebody else had forced one](bug-detach-overtaken-by-force.md)
 - [Giving up a drive's newer writes erased the last good copy of an older block](bug-discard-erases-the-last-copy.md)
+- [A large discard passed over an object of markers](bug-discard-passes-over-markers.md)
 - [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
 - [A copy that was discarded is left alone again](bug-discarded-copy-is-left-alone-again.md)
 - [A destination that had been dismissed went on with a changed disk](bug-dismissed-destination-goes-on.md)
@@ -281,9 +294,11 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An export failed when its gateway was reloaded](bug-export-fails-at-a-reload.md)
 - [An export admitted a client, and undid a later attach](bug-export-lets-go-between-its-steps.md)
 - [An export succeeded with an empty image](bug-export-loses-its-tables.md)
+- [A volume's export failed when its gateway restarted, or was of release 2](bug-export-of-a-volume-fails-at-a-restart.md)
 - [An export copied a volume that a guest was writing](bug-export-of-a-volume-in-use.md)
 - [A copy ended the export that libvirt's hook had promised](bug-export-takes-a-libvirt-guests-snapshot.md)
 - [An export took a volume from its host](bug-export-takes-a-volume.md)
+- [An export undid an attach that overlapped its own](bug-export-undoes-an-overlapping-attach.md)
 - [An attach that Cinder saw fail landed later, and kept the volume](bug-failed-attach-keeps-the-volume.md)
 - [Failed backups used up the snapshots](bug-failed-backups-pile-up-snapshots.md)
 - [Drives that had failed came back and confirmed an old map](bug-failed-drives-confirm-an-old-map.md)
@@ -298,6 +313,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One lost block kept a flattening from ending, and nothing could call it off](bug-flatten-never-ends.md)
 - [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
 - [A flattened clone was detached after `volume uri`](bug-flattened-clone-loses-its-uri.md)
+- [A flattening took back an attachment that a hypervisor had been given](bug-flattening-detaches-a-hypervisors-clone.md)
 - [A flattening forfeited the absent copy](bug-flattening-forfeits-the-absent-copy.md)
 - [The host that flattened a clone could change that clone's snapshots](bug-flattening-host-changes-snapshots.md)
 - [The flattening of a deleted clone could not be cancelled](bug-flattening-in-the-trash-cannot-be-cancelled.md)
@@ -321,12 +337,16 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
 - [The gateway panicked when a flattening clone migrated](bug-gateway-panics-migrating-a-flattening-clone.md)
+- [A packaged gateway could read the keys of a manager or server beside it](bug-gateway-reads-its-neighbours-keys.md)
 - [A write that was given up left its half in a snapshot](bug-given-up-write-leaves-its-half.md)
 - [A group forgot that it had lost saved writes](bug-group-forgets-that-it-is-behind.md)
 - [A group went on with unsaved writes that nobody had read back](bug-group-goes-on-with-an-unread-tail.md)
+- [A grown drive lost its spare superblocks](bug-grown-drive-loses-its-spare-superblocks.md)
 - [A guest hung in a healthy cluster after a rebuild in doubt](bug-guest-hangs-after-a-rebuild-in-doubt.md)
 - [The test guest's shell ran only the end of a command](bug-guest-shell-runs-half-a-command.md)
 - [Guests that a gateway cannot tell apart, or cannot stop](bug-guests-that-cannot-be-told-apart.md)
+- [The guide to adding a manager revoked a running one](bug-guide-revokes-a-running-manager.md)
+- [Cinder called an empty volume bootable](bug-half-an-image-passes-for-a-clone.md)
 - [A killed gateway's write stopped reads on full drives](bug-half-done-write-stops-reads.md)
 - [Half of the servers needed an operator after a power cut](bug-half-of-the-servers-need-an-operator.md)
 - [A handshake waited behind unread replies](bug-handshake-behind-unread-replies.md)
@@ -337,6 +357,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A hung drive kept its server from restarting](bug-hung-drive-keeps-its-server-from-restarting.md)
 - [A hypervisor's huge name made `status` panic](bug-hypervisor-gives-a-huge-name.md)
 - [A hypervisor kept its permits for ever](bug-hypervisor-keeps-old-permits.md)
+- [A hypervisor could learn which projects exist](bug-hypervisor-learns-of-projects.md)
 - [A hypervisor chose the rebuilt map's revision](bug-hypervisor-poisons-rebuild.md)
 - [A hypervisor read snapshots that it was never granted](bug-hypervisor-reads-snapshots.md)
 - [A migration's source chose the destination's disk and its QEMU options](bug-hypervisor-redirects-a-migration.md)
@@ -347,10 +368,12 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Imports and backups that looked right](bug-images-that-look-whole.md)
 - [A failed import deleted the next volume of its name](bug-import-deletes-another-volume.md)
 - [A streamed import resumed the wrong volumes](bug-import-resumes-the-wrong-volume.md)
+- [A schedule built on rot for ever](bug-increments-build-on-rot.md)
 - [An intact copy was overwritten by two old images](bug-intact-copy-is-overwritten-by-two-images.md)
 - [A destination waits if its arguments were printed just before the volume left its host](bug-invitation-at-the-owner.md)
 - [A joint snapshot succeeded without its partner](bug-joint-snapshot-succeeds-without-its-partner.md)
 - [The guide lost the remedy for a retype that was killed](bug-killed-retype-keeps-the-source.md)
+- [The last two racks of a staggered cut need an operator](bug-last-two-racks-need-an-operator.md)
 - [The last saved write rots on two copies, and the third is late](bug-last-write-rots-on-two.md)
 - [A last write that rots on every drive reads as older data](bug-last-write-rotten-everywhere.md)
 - [A late delete erased later writes](bug-late-delete-erases-later-writes.md)
@@ -372,6 +395,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [`local remove` blamed a server when etcd was slow](bug-local-remove-blames-a-silent-etcd.md)
+- [A loss was advised as an earlier witness returned](bug-loss-advised-as-an-earlier-witness-returns.md)
 - [A lost and a rotten last write overrule the late third](bug-lost-and-rotten-last-write.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
 - [A gateway's restart during a migration undid a guest's reads](bug-lost-dirty-log.md)
@@ -383,6 +407,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A manager that had missed a revocation obeyed that credential](bug-manager-misses-a-revocation.md)
 - [A manager overlooked a revocation after a rebuild of the map](bug-manager-overlooks-a-revocation.md)
 - [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
+- [`map confirm` took one manager's word, and gave up more than was meant](bug-map-confirm.md)
 - [A server took a namesake's mark, or a ruined one, for its own](bug-mark-is-not-proved-ones-own.md)
 - [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [Without a witness, a merge did not wait for the absent copy](bug-merge-forfeits-the-absent-copy.md)
@@ -404,9 +429,11 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A manager refused its new credential once the old authority was revoked](bug-new-credential-is-ignored.md)
 - [New servers stayed empty in a cluster that was called balanced](bug-new-servers-stay-empty.md)
 - [Drives with no free row could take no delete](bug-no-row-for-posted-deletes.md)
+- [Release 2's backups still passed to a later project](bug-old-backups-pass-to-a-later-project.md)
 - [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)
 - [A receipt that was four epochs old proved nothing](bug-old-receipt-proves-nothing.md)
 - [A gateway came back after a twin, and replayed old writes](bug-old-retained-writes-land-on-saved-data.md)
+- [A guest that was saved with release 2's settings could take a namesake](bug-old-settings-take-an-offer.md)
 - [A deleted snapshot's URI read the next snapshot of that name](bug-old-uri-reads-another-snapshot.md)
 - [One guest could take gibibytes of its gateway's memory](bug-one-guest-exhausts-gateway-memory.md)
 - [One server had to supply too much of another's rebuild](bug-one-server-supplies-too-much.md)
@@ -414,8 +441,11 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A drive that was still opening passed for absent](bug-opening-drive-passes-for-absent.md)
 - [Guesses about a drive that has not yet spoken](bug-opening-drives-hold-up-strangers.md)
 - [Any OpenStack detach turned to force after five seconds](bug-openstack-detach-turns-to-force.md)
+- [A reload or a pause reversed overlapping writes on two vhost-user queues](bug-order-across-queues.md)
+- [Other formats' signatures were left, and overlooked](bug-other-formats-signatures.md)
 - [Another project's purges held off the purge for room](bug-others-purges-hold-off-the-purge-for-room.md)
 - [Overlapping rotations revoked the new credential](bug-overlapping-rotations-revoke-the-new-credential.md)
+- [Overlays and loop devices hid their sectors](bug-overlays-and-loops-hide-their-sectors.md)
 - [An overruled drive was forgotten, and erased its newer copy](bug-overruled-drive-is-forgotten.md)
 - [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
 - [A failover waited 250 ms for a standby that had just been named](bug-overtaken-routes-stall-a-failover.md)
@@ -430,7 +460,9 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A guest that was saved while paused, after its gateway's restart, could not be loaded](bug-paused-guest-cannot-be-loaded.md)
 - [A guest that grew while paused, and then migrated, never saw its new size](bug-paused-guest-misses-growth.md)
 - [A backup through a pipe deleted an operator's snapshot](bug-piped-backup-deletes-a-users-snapshot.md)
+- [A plain drain gave blocks up](bug-plain-drain-gives-blocks-up.md)
 - [A project's refused reads were not audited](bug-projects-refusals-are-not-audited.md)
+- [A displaced drive's proposal could still be accepted](bug-proposal-outlives-its-start.md)
 - [A volume was overwritten after `volume protect`](bug-protection-does-not-stop-an-overwrite.md)
 - [A prune that was shown an empty store deleted every backup](bug-prune-believes-an-empty-listing.md)
 - [A prune kept a damaged backup, and removed a sound one](bug-prune-keeps-a-damaged-backup.md)
@@ -459,6 +491,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
 - [Rebuilds were given more room than a drive had](bug-rebuilds-are-given-the-same-room.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)
+- [A client that redialled repeated its write over another's](bug-redial-repeats-a-write.md)
 - [A refused extension raised the volume's limits](bug-refused-extension-raises-the-limits.md)
 - [A group's snapshot that Holdfast refused stayed `creating`](bug-refused-group-snapshot-never-ends.md)
 - [An overwrite that wrote nothing kept the volume](bug-refused-pipe-holds-the-volume.md)
@@ -484,13 +517,17 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A snapshot held half of a write that could not be staged, or had lost its pin](bug-restart-forgets-a-write-that-waits-for-space.md)
 - [A restore resumed over lost blocks](bug-restore-resumes-over-a-loss.md)
 - [A restored etcd lost a volume, or undid a command](bug-restored-etcd-loses-a-volume.md)
+- [A restored guest deposed a later guest of its volume](bug-restored-guest-deposes-a-later-one.md)
 - [A restored guest took another guest's disk](bug-restored-guest-takes-a-namesake.md)
 - [A repeated restore deleted its own or a running one's volume](bug-restores-delete-each-other.md)
 - [A resumed backup had a hole, and verified](bug-resumed-backup-has-a-hole.md)
 - [Retired originals made the current drives old images](bug-retired-originals-disqualify-the-moved-drives.md)
+- [Cinder's clean-up after a failed create purged the next try's volume](bug-retried-create-is-purged.md)
 - [The last good copy of a block was erased](bug-returning-copies-erased-despite-lost-block.md)
 - [A returning drive did not notice an image that was under a second old](bug-returning-drive-misses-a-young-image.md)
 - [A record that returned lost to the rebuilt one](bug-returning-record-loses-to-the-rebuilt-one.md)
+- [A retype cut off what a late extension had added](bug-retype-cuts-off-a-late-extension.md)
+- [A retype purged the snapshots that an operator had taken](bug-retype-purges-snapshots.md)
 - [Revoking a name without the authority left its other credentials valid](bug-revoke-by-name-leaves-one.md)
 - [A stolen authority kept its connections and tokens](bug-revoked-authority-keeps-its-connections.md)
 - [A revoked server's file could forge tokens for ever](bug-revoked-server-forges-tokens.md)
@@ -498,6 +535,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A routine rotation hung a guest that uses NBD over TCP](bug-rotation-hangs-a-tcp-guest.md)
 - [A rotation renewed a name that had been revoked](bug-rotation-renews-a-revoked-name.md)
 - [A rotation revoked the new credential](bug-rotation-revokes-the-new-credential.md)
+- [Settings for S3 that ended in a CR gave an error that named none](bug-s3-settings-with-a-cr.md)
 - [A schedule went on building on a chain that lacked a file](bug-schedule-builds-on-a-broken-chain.md)
 - [A schedule deleted a snapshot that Cinder had taken over](bug-schedule-deletes-a-cinder-snapshot.md)
 - [A schedule pruned another volume's backups](bug-schedule-prunes-another-volumes-backups.md)
@@ -506,8 +544,11 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A scrub passed pages and superblocks that it had not read](bug-scrub-leaves-damaged-pages.md)
 - [A scrub passed copies that held different writes](bug-scrub-passes-copies-that-differ.md)
 - [A scrub that met a hand-over compared nothing, and succeeded](bug-scrub-skips-a-hand-over.md)
+- [A damaged seal's doubt was given up too easily](bug-sealed-doubts-are-given-up.md)
+- [Seals doubled the wait for a hung drive](bug-seals-double-the-wait-for-a-hung-drive.md)
 - [A second guest shared the disk, over TCP or beside a container](bug-second-guest-over-tcp.md)
 - [A second retype left a copy of the volume behind](bug-second-migration-leaves-the-data-behind.md)
+- [After a reload, a second guest over TCP passed for an idle first one](bug-second-tcp-guest-after-a-reload.md)
 - [Secrets were written in place](bug-secrets-are-written-in-place.md)
 - [A device with large sectors was taken](bug-sectors-larger-than-a-block.md)
 - [Serial numbers followed the names of the trash and of imports](bug-serials-follow-temporary-names.md)
@@ -523,7 +564,9 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A sparse copy was begun and given up for ever](bug-sparse-copy-is-begun-for-ever.md)
 - [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)
 - [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
+- [A guest that arrived without its last pages ran on](bug-stale-guest-runs-on.md)
 - [A manager that was off lets gone-back drives serve older data](bug-stale-manager-lets-gone-back-drives-serve.md)
+- [Deleting a stale record took the disk from a running guest](bug-stale-record-detaches-a-guest.md)
 - [A stale source wrote, because it had been started after its destination](bug-stale-source-outranks-its-destination.md)
 - [A migration's stale source took the volume back](bug-stale-source-takes-the-volume-back.md)
 - [One stalled group stopped a drive's other rebuilds, and its scrub](bug-stalled-group-stops-other-rebuilds.md)
@@ -555,12 +598,15 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [One tenant could fill a list, or take a name, that another needed](bug-tenants-share-lists-and-names.md)
 - [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)
 - [Commits stayed slow behind a thin link that had been found](bug-thin-link-is-waited-for.md)
+- [A ticket overtook the end of an upgrade](bug-ticket-overtakes-the-upgrade.md)
+- [An attach succeeded after Nova had given up, and kept the volume](bug-timed-out-attach-keeps-the-volume.md)
 - [A tiny scrub period hung the server](bug-tiny-scrub-period-hangs-the-server.md)
 - [One token made two volumes](bug-token-creates-a-second-volume.md)
 - [An empty clone shielded the oldest trash, and newer trash went](bug-trashed-clone-shields-the-oldest-trash.md)
 - [Trimming a whole volume could leave its drives full for good](bug-trim-on-full-drives.md)
 - [A volume that once had a snapshot never gave its space back](bug-trim-refused-on-full-drive.md)
 - [`trust-survivor` passed a group over, and a left-alone drive was given a role](bug-trust-survivor-passes-over-a-group.md)
+- [`trust-survivor` took back saved writes](bug-trust-takes-back-saved-writes.md)
 - [A drive was trusted and overruled by one command](bug-trusted-drive-is-overruled.md)
 - [A twin server's first report passed for a replacement](bug-twin-server-passes-for-a-replacement.md)
 - [Two disks got one serial number](bug-two-disks-get-one-serial.md)
@@ -577,6 +623,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Three bugs that the mark of unfinished volumes brought](bug-unfinished-volumes-beside-release-2.md)
 - [A guest that wrote unknown to the managers overtook nobody](bug-unheard-writer-overtakes-nobody.md)
 - [A deposed client that had left no note waited](bug-unknown-deposed-client-waits.md)
+- [A folder that was not mounted looked like a new place](bug-unmounted-folder-looks-new.md)
 - [A delete that had failed took another volume with it](bug-unnoted-delete-takes-another-volume.md)
 - [An unreadable catalog was passed over](bug-unreadable-catalog-gives-an-older-backup.md)
 - [A command that a rebuild could undo did not say so](bug-unsaved-command-does-not-say-so.md)
@@ -591,6 +638,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A guest that had once arrived at an early destination got EIO after its next migration](bug-waiting-destination-overtakes-the-next.md)
 - [Writes that waited for room stopped every read](bug-waiting-writes-stop-every-read.md)
 - [A witness's catalog was taken for a damaged one](bug-witness-catalog-taken-for-erased.md)
+- [A former witness erased itself unverified](bug-witness-erases-itself-unverified.md)
 - [A witness that was named again forgot its earlier delta](bug-witness-forgets-its-earlier-delta.md)
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
 - [A witness that had missed four epochs misjudged its last writes](bug-witness-misses-four-epochs.md)

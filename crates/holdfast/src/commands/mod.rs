@@ -93,7 +93,7 @@ pub enum Command {
     /// Check every block on every drive now, and repair what is damaged.
     Scrub(repair::Scrub),
     /// Restart groups that have one counted copy left. Nothing is lost, unless its drive was
-    /// restored from an image.
+    /// restored from an image, or `status` says that their last writes are damaged.
     TrustSurvivor(loss::Groups),
     /// Restart groups that have no whole copy left. Their data reads as errors until it is rewritten.
     AcceptLoss(loss::AcceptLoss),

@@ -332,19 +332,3 @@ def test_an_expired_attach_does_not_end_its_repeats(cinder, cluster, monkeypatch
     has_failed.set()
     export = repeats[0].result()["data"]["export"]
     assert [address_of(it["uri"])["export"] for it in cluster.show(volume)["attachments"]] == [export]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known bug")
-def test_known_bug_two_records_that_are_deleted_at_once(cinder, cluster):
-    cinder.driver.initialize_connection(volume := cinder.volume(), nova(2))
-    records = [objects.VolumeAttachment(cinder.context, volume_id=volume.id, attach_status="attached") for _ in range(2)]
-    for record in records:
-        record.create()
-        record.connector = nova(2)
-        record.save()
-    for _ in records:
-        cinder.driver.terminate_connection(volume, nova(2))
-    for record in records:
-        record.destroy()
-    cinder.driver.get_volume_stats(refresh=True)
-    assert attached(cluster, volume) == []

@@ -14,7 +14,8 @@ Blocks then read as errors or as older data, although the drive could have retur
 | Only `remove --give-up-blocks` | A removal is refused with three racks, and would also pass the drive through the gate of every other group. |
 | A second list of drives in the map | It would need release 3, and the wait is commonest before `upgrade finish`. |
 
-**The cost.** A script that ended such a wait with a plain `drain` must add the option. No stored byte changed. A manager of release 2 still goes by the old rule.
+**The cost.** A script that ended such a wait with a plain `drain` must add the option. No stored byte changed. A manager of release 2 still goes by the old rule, and refuses the option on a drain.
+At first that made `remove --give-up-blocks` fail there, as a separate model run that tested upgrades found. It now passes over the refusal. Only that run's script checks this, since it takes release 2's program.
 
 **What is left.** Formatting a new drive in the missing one's slot still ends a wait for doubted writes.
 

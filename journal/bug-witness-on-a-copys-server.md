@@ -6,7 +6,7 @@ A separate model run that tested the replication core found it, in 3 runs of 3. 
 
 **The fix.** A witness on a copy's server is the last resort.
 
-- The primary waits for the other standbys' answers first, and changes to one of them when it can.
+- The primary waits for the other standbys' answers first, and changes to one of them once it has been there for 6.4 s. At first it changed at once, and `a_server_away_for_a_minute…` showed that a returning server then pulled every change twice.
 - Managers treat such a proposal like one with no witness, and first offer drives on other servers. Those now include [drained ones](bug-drained-drive-is-no-witness.md).
 - `status` warns of such a witness, and notes beforehand that a cluster has only three servers.
 

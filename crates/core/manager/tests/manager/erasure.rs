@@ -856,3 +856,42 @@ fn a_loss_names_what_is_in_the_trash() {
     };
     assert_eq!(affected.trash, ["db"]);
 }
+
+/// It took saved writes as the witness, and then ran out of room as the new copy.
+#[test]
+#[should_panic(expected = "it is erased unverified")]
+fn known_bug_a_new_copy_that_was_a_witness_makes_way_unverified() {
+    let (mut world, witness) = with_a_pure_witness();
+    go_on_with_two(&mut world, GroupId(0), Vec::new());
+    let mut group = world.groups().remove(0);
+    let (counted_since, was_counted) = (None, false);
+    group.members.push(holdfast_map::Member {
+        drive: witness,
+        counted_since,
+        was_counted,
+        ..group.members[2]
+    });
+    group.config += 1;
+    world.put_group(&group);
+    world.script.slow_verification = true;
+    world.servers[3].bays[0].kept.insert(GroupId(0));
+    world.run(3);
+    assert!(!world.servers[3].bays[0].kept.is_empty());
+    world.servers[3].bays[0].headroom = Headroom::Critical;
+    world.run(10);
+    assert!(!world.servers[3].bays[0].kept.is_empty(), "it is erased unverified");
+}
+
+/// Blocks that then rot on the other two have versions which it cannot prove.
+#[test]
+#[should_panic(expected = "the merge forfeits the third copy")]
+fn known_bug_a_merge_does_not_wait_for_an_old_copy_that_lacks_room() {
+    let mut world = World::healthy(3, 3, 1);
+    let id = world.volume(0, create("db", 1 << 30, 1)).groups[0];
+    world.script.merges_wait = true;
+    run(&mut world, [take("db@a"), take("db@b"), delete("db@a")]);
+    go_on_with_two(&mut world, id, Vec::new());
+    world.servers.iter_mut().for_each(|it| it.bays[0].headroom = Headroom::Low);
+    world.run(5);
+    assert!(!world.groups()[id.0 as usize].may_merge(), "the merge forfeits the third copy");
+}

@@ -132,6 +132,17 @@ fn trust_in_a_copy_whose_seal_has_rotted_keeps_the_longer_history() {
     }
 }
 
+/// Release 2's messages do not say that a doubt comes of damage.
+#[test]
+#[should_panic(expected = "writes that may be saved are taken back")]
+fn known_bug_trust_takes_back_doubted_writes_under_release_2() {
+    let record = GroupRecord { trusted: Some(A), ..record(&[A, B, C], &[]) };
+    let (short, long) = (copy(5, 2), copy(7, 0));
+    let trusted = ReplicaInfo { unbroken: true, ..short.clone() };
+    let chosen = source(&record, &[(A, &trusted), (B, &short), (C, &long)], C, &[C]).unwrap();
+    assert_eq!(chosen.drive, C, "writes that may be saved are taken back");
+}
+
 #[test]
 fn it_takes_two_drives_to_settle_the_doubt_of_a_damaged_seal() {
     let (record, rotten, lacking) = (record(&[A, B, C], &[]), sealing(copy(5, 1)), copy(5, 0));

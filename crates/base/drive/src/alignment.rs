@@ -127,6 +127,18 @@ mod tests {
         assert!(!is_taken(&disk) && !is_taken(volume.path()));
     }
 
+    /// The kernel reports no offset, since the disk says that its sectors are small.
+    #[test]
+    #[should_panic = "it is taken"]
+    fn known_bug_a_misaligned_partition_beneath_lvm_is_taken() {
+        let volume = tempfile::tempdir().unwrap();
+        let partition = volume.path().join("slaves/sda1");
+        fs::create_dir_all(&partition).unwrap();
+        fs::write(partition.join("start"), "63").unwrap();
+        assert!(check_at(&partition, &partition).is_err());
+        assert!(check_at(volume.path(), volume.path()).is_err(), "it is taken");
+    }
+
     #[test]
     fn sectors_that_hold_several_blocks_are_refused() {
         for physical in [8192, 16384, 65536] {

@@ -317,3 +317,48 @@ impl World<'_> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_manager::api::DriveCondition;
+
+    use super::*;
+    use crate::Profile;
+    use crate::scenario::Scenario;
+
+    /// A calm cluster under a database's load, and a server that takes writes.
+    fn under_load(seed: u64) -> (World<'static>, MachineId) {
+        let mut world = World::new(Scenario::draw(seed, Some(Profile::Limp)), None);
+        world.boot().unwrap();
+        world.calm_p99().unwrap();
+        let (server, _) = world.path_with_writes();
+        (world, server)
+    }
+
+    /// Only a server's own word counts against it, and each crash wipes its count of drops.
+    #[test]
+    #[should_panic = "nobody is named"]
+    fn known_bug_a_server_that_keeps_crashing_is_let_back_each_time() {
+        let (mut world, server) = under_load(1);
+        for _ in 0..8 {
+            world.kill_for(server, millis(200));
+            world.run_for(seconds(1)).and_then(|()| world.await_health()).unwrap();
+        }
+        assert!(!world.status().unwrap().limps.is_empty(), "nobody is named");
+    }
+
+    #[test]
+    #[should_panic = "the drive is not named"]
+    fn known_bug_a_drive_that_fails_many_reads_is_not_named() {
+        let (mut world, server) = under_load(1);
+        world.set_drive_faults(server, usize::MAX, Faults { read_error: 0.3, ..Faults::default() });
+        world.run_for(GRACE * 2).unwrap();
+        let (status, name) = (world.status().unwrap(), &world.machines[server].name);
+        let drives = (0..world.slots.len()).filter(|&it| world.machine_of_slot(it) == server);
+        assert!(drives.map(|it| world.slots[it].drive.counters().read_errors).sum::<u64>() > 100);
+        let is_named = status.drives.iter().any(|it| {
+            it.server == *name && (it.duty == Duty::Limping || it.condition != DriveCondition::Up)
+        });
+        assert!(is_named, "the drive is not named: {:?}", status.limps);
+    }
+}

@@ -61,16 +61,24 @@ pub fn create_unfinished(client: &Client, new: NewVolume, timeout: Duration) -> 
     if if_found(client.show(name))?.is_some() {
         bail!("a volume named {name:?} already exists; choose another name");
     }
-    let cleared = end_stopped_try(client, &unfinished, timeout)
-        .and_then(|()| Ok(if_found(client.delete(&unfinished, Deletion::default(), timeout))?));
-    cleared.with_context(|| {
-        format!(
-            "another import of {name} has not finished. Wait for it, or end it with `holdfast volume \
-             delete --force {unfinished}`"
-        )
-    })?;
-    // Protection would keep a failed one from being cleared away.
-    Ok(client.create_volume(NewVolume { name: unfinished, protected: false, ..new })?)
+    let afresh = || {
+        let cleared = end_stopped_try(client, &unfinished, timeout)
+            .and_then(|()| Ok(if_found(client.delete(&unfinished, Deletion::default(), timeout))?));
+        cleared.with_context(|| {
+            format!(
+                "another import of {name} has not finished. Wait for it, or end it with `holdfast volume \
+                 delete --force {unfinished}`"
+            )
+        })?;
+        // Protection would keep a failed one from being cleared away.
+        let blank = NewVolume { name: unfinished.clone(), protected: false, ..new.clone() };
+        anyhow::Ok(client.create_volume(blank))
+    };
+    Ok(match afresh()? {
+        // The create of a try that was killed may have landed between those two steps.
+        Err(why) if why.kind == ErrorKind::Conflict => afresh()??,
+        created => created?,
+    })
 }
 
 /// Fills the volume, and gives it the name and protection of `new`. If the copy fails, the volume is deleted,

@@ -226,3 +226,15 @@ fn snapshots_whose_names_begin_alike_get_different_serial_numbers() -> Result<()
     assert_ne!(serial("monday")?, serial("tuesday")?);
     cluster.finish()
 }
+
+#[test]
+fn an_import_does_not_ask_for_another_name_because_of_another_try() -> Result<()> {
+    let cluster = with_image(MIB)?;
+    let pairs = "for n in $(seq 8); do
+        for _ in 1 2; do $H volume import in.raw new$n & done; wait
+    done 2>&1";
+    let said = shell::run(&mut bash(&cluster, pairs))?;
+    let misleads = |it: &str| it.contains("_importing.") && it.contains("choose another name");
+    assert!(said.contains("Imported") && !said.lines().any(misleads), "{said}");
+    Ok(())
+}

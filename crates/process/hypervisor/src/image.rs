@@ -49,6 +49,8 @@ pub struct Image {
     pinned: Pinned,
     is_device: bool,
     format: Format,
+    /// Only qcow2 has them.
+    cluster_bytes: Option<u64>,
     /// From before it was first read.
     stamp: Stamp,
     pub size_bytes: u64,
@@ -89,7 +91,8 @@ impl Image {
             check_qcow2(&name, &pinned, details["corrupt"] == true)?;
         }
         let is_device = pinned.file.metadata()?.file_type().is_block_device();
-        Ok(Self { name, pinned, is_device, format, stamp, size_bytes })
+        let cluster_bytes = info["cluster-size"].as_u64().filter(|_| format == Format::Qcow2);
+        Ok(Self { name, pinned, is_device, format, cluster_bytes, stamp, size_bytes })
     }
 
     /// The volume must never have been written, since zeros are skipped unless they are to be encrypted.
@@ -135,7 +138,10 @@ impl Image {
     pub(crate) fn options(&self) -> String {
         let driver = if self.is_device { "host_device,file.cache.direct=on" } else { "file" };
         let (format, path) = (self.format.name(), &self.pinned.path);
-        format!("driver={format},file.filename={path},file.driver={driver}")
+        // QEMU would map a large file by sixteenths of a table, and ask the volume about 2 GiB after each.
+        let tables = self.cluster_bytes.map(|it| format!(",l2-cache-entry-size={it}"));
+        let tables = tables.unwrap_or_default();
+        format!("driver={format}{tables},file.filename={path},file.driver={driver}")
     }
 
     /// Has `qemu-nbd` serve it to one client. That ends when the client hangs up.
@@ -248,6 +254,19 @@ mod tests {
             assert!(made.status.success(), "{made:?}");
             assert_eq!(complaint(&path), "", "{script}");
         }
+    }
+
+    #[test]
+    fn a_large_one_is_compared_a_whole_table_at_a_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("disk.qcow2");
+        qemu_img::output(qemu_img::command(["create", "-f", "qcow2"]).arg(&path).arg("500G"))
+            .unwrap();
+        let image = Image::open(&path, Format::Qcow2).unwrap();
+        let script = r#"nbdkit -v -U - null 500G --run "qemu-img compare --image-opts $0 driver=nbd,path=\$unixsocket""#;
+        let compared = Command::new("sh").args(["-c", script, &image.options()]).output().unwrap();
+        let questions = String::from_utf8_lossy(&compared.stderr).matches("null: extents").count();
+        assert!(compared.status.success() && (1..2000).contains(&questions), "{questions}");
     }
 
     #[test]

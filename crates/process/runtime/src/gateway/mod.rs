@@ -245,7 +245,7 @@ impl Gateway {
     /// Stops likewise, and becomes `program`, with the same arguments.
     pub fn replace_with(self, program: &Path) -> io::Result<Infallible> {
         self.stop_lanes()?;
-        if let Err(error) = self.shared.receipts.leave_at(&self.host.receipts_path()) {
+        if let Err(error) = self.shared.receipts.leave_at(&self.host.receipts_path(), program) {
             tracing::error!("the reload will lose the receipts: {error}");
         }
         let sockets = self.shared.directory.take_nbd_sockets();

@@ -1,8 +1,9 @@
 //! Carries the lanes' receipts for saved writes across a reload.
 //!
-//! Invariant: only a reload leaves any, and they are read once. So a restart still sheds a receipt that has
-//! grown too old for its group to check.
+//! Invariant: only a reload leaves any, and they are read once, by the program that it starts. So a restart still
+//! sheds a receipt that has grown too old for its group to check, and none outlasts a spell of release 2.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::{fs, io};
@@ -11,6 +12,10 @@ use holdfast_format::{Format, Release};
 use holdfast_gateway::{Lane, SavedReceipts};
 
 const VERSIONS: Format = Format::introduced_later("receipts", &[(1, Release::THREE)]);
+const THIS_PROGRAM: &str = "/proc/self/exe";
+
+/// Of a program's file.
+type Identity = (u64, u64, i64);
 
 /// Those of the lanes that have stopped.
 #[derive(Default)]
@@ -25,9 +30,9 @@ impl Bequest {
         }
     }
 
-    pub fn leave_at(&self, path: &Path) -> io::Result<()> {
-        let all = self.0.lock().expect("a panic ends the process");
-        fs::write(path, VERSIONS.encode(Release::THREE, &*all).expect("receipts are plain values"))
+    pub fn leave_at(&self, path: &Path, heir: &Path) -> io::Result<()> {
+        let all = (identity(heir)?, self.0.lock().expect("a panic ends the process").clone());
+        fs::write(path, VERSIONS.encode(Release::THREE, &all).expect("receipts are plain values"))
     }
 }
 
@@ -37,5 +42,22 @@ pub fn inherit(path: &Path) -> io::Result<SavedReceipts> {
         bytes => bytes?,
     };
     fs::remove_file(path)?;
-    VERSIONS.decode(&bytes).map_err(io::Error::other)
+    let (heir, receipts): (Identity, _) = VERSIONS.decode(&bytes).map_err(io::Error::other)?;
+    Ok(if heir == identity(Path::new(THIS_PROGRAM))? { receipts } else { SavedReceipts::new() })
+}
+
+fn identity(program: &Path) -> io::Result<Identity> {
+    fs::metadata(program).map(|it| (it.ino(), it.len(), it.mtime()))
+}
+
+#[test]
+fn only_the_program_that_a_reload_starts_inherits() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let receipts = [(holdfast_block::GroupId(1), Default::default())];
+    let (path, bequest) = (folder.path().join("receipts"), Bequest(Mutex::new(receipts.into())));
+    for (heir, count) in [("/bin/sh", 0), (THIS_PROGRAM, 1)] {
+        bequest.leave_at(&path, Path::new(heir))?;
+        assert_eq!((inherit(&path)?.len(), inherit(&path)?.len()), (count, 0));
+    }
+    Ok(())
 }

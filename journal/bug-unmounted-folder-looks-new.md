@@ -14,6 +14,7 @@
 | A label | Users would see it, and restores would copy it. |
 
 **Test.** `a_folder_that_is_not_mounted_is_no_new_place`. It also caught our first digest, which differed for a folder that was missing.
+A separate model run then found that of two first backups at once, one was refused as late. The record is now an addition, which is asked for anew: `first_backups_to_several_folders_can_begin_together`.
 
 **Cost.** A field of release 3, so it needs `upgrade finish` and one backup after that. A folder that was emptied on purpose needs `--new-folder` once.
 The first backup ever to a bare mount point makes the same calls, and gets the same answers, as the first to a new local folder. That is a limit.

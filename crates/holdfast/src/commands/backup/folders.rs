@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Result, bail};
 use holdfast_backup::Repository;
-use holdfast_manager::api::{VolumeInfo, VolumeSettings};
+use holdfast_manager::api::VolumeInfo;
 use holdfast_runtime::client::Client;
 use twox_hash::XxHash3_64;
 
@@ -33,8 +33,8 @@ pub fn check_is_mounted(repository: &Repository, client: &Client) -> Result<()> 
 /// The volume's series must have been begun, or a failure would leave a folder that is known and bare.
 pub fn record(repository: &Repository, client: &Client, volume: &VolumeInfo) -> Result<()> {
     let is_news = |own: &u32| volume.backup_folders.as_ref().is_some_and(|it| !it.contains(own));
-    if let backup_folder @ Some(_) = digest(repository).filter(is_news) {
-        client.set(&volume.name, &VolumeSettings { backup_folder, ..VolumeSettings::default() })?;
+    if let Some(own) = digest(repository).filter(is_news) {
+        client.add_backup_folder(&volume.name, own)?;
     }
     Ok(())
 }

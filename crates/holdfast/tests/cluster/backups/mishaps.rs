@@ -260,3 +260,13 @@ fn a_run_with_a_hypervisors_credential_does_not_say_that_nothing_is_due() -> Res
     )?;
     cluster.finish()
 }
+
+#[test]
+fn first_backups_to_several_folders_can_begin_together() -> Result<()> {
+    let cluster = Cluster::up(one_drive_each())?;
+    cluster.run("volume create db --size 1M")?;
+    let together = "seq 6 | xargs -P 2 -I {} $H backup create db --to $PWD/place{}";
+    shell::run(&mut crate::imports::bash(&cluster, together))?;
+    assert_eq!(count(&json(&cluster, "volume show db")?["backup_folders"]), 6);
+    cluster.finish()
+}

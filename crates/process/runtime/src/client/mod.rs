@@ -175,6 +175,11 @@ impl Client {
         self.change(&Call::post(volume_path(name, "/settings"), settings))
     }
 
+    pub fn add_backup_folder(&self, name: &str, digest: u32) -> Result<VolumeInfo, Error> {
+        let settings = VolumeSettings { backup_folder: Some(digest), ..VolumeSettings::default() };
+        self.add(&Call::post(volume_path(name, "/settings"), &settings))
+    }
+
     pub fn limit(&self, name: &str, limits: NewLimits) -> Result<VolumeInfo, Error> {
         self.change(&Call::post(volume_path(name, "/limits"), &limits))
     }

@@ -7,7 +7,7 @@ A create or a clone was repeated after a rename, and made another volume, since 
 Each project now has an index of stamps, its trash included. The repeat is refused, and told which volume it has made. It is not answered with that volume, because a stamp leaves the name out, so it may as well be a token's second use.
 
 A purge or a move to another project still forgot the token. So a digest of the stamp and the first project now goes with the volume, and then into [the list of deletes](reconciling-after-a-loss.md) (`mirror/births.rs`). That needs release 3.
-Our first plan refused every request with a purged volume's token. But Cinder's driver makes tokens from names, and purges a failed try before the next. So that applies only to a request without `holdfast-seen`, since one that has it is judged by that.
+Our first plan refused every request with a purged volume's token. But release 2's Cinder driver makes tokens from names, so it uses one again after a purge. So that applies only to a request without `holdfast-seen`, since one that has it is judged by that.
 
 A rollback's token was forgotten after 16 more, and now is after 256.
 

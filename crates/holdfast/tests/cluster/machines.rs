@@ -123,7 +123,8 @@ fn a_site_is_renumbered_with_its_etcd_and_then_without() -> Result<()> {
         }
         let is_named = || Ok(cluster.run("status")?.contains("whose word counts").then_some(()));
         eventually("status to name the old managers", is_named)?;
-        eventually("the managers to hear each other", || cluster.run("map confirm").map(Some))?;
+        let confirm = if loses_etcd { "map confirm" } else { "map confirm --managers" };
+        eventually("the managers to hear each other", || cluster.run(confirm).map(Some))?;
         let mut disk = open(&cluster, "db")?;
         expect_at(&mut disk, 0, &data)?;
         data = noise(network.into(), data.len());

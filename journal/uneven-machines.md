@@ -46,7 +46,7 @@ The test now has a table of the stops that it drew on release 2. That alone did 
 
 - A machine on the edge can pass its probation and be convicted again. One was, a second later, which cost 730 changes. The same threshold begins a probation and prolongs it.
 - A probation begins with a peering that still includes the slow server. That made some commits wait for 1.4 s.
-- Founding drops a copy of about one group in twenty, and takes it back within seconds. No volume exists by then. We have not traced it.
+- Founding drops a copy of about one group in twenty, and takes it back within seconds. No volume exists by then. We have not traced it. The simulator dropped none at 40,000 messages a second for each machine, and at 10,000 or fewer it was simply overloaded, so there is no test.
 - One graver limper that shares a single group ends another's probation in all of its groups. That suits a small cluster, and wastes changes in a large one.
 
 ## Our mistake

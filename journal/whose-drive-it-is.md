@@ -143,7 +143,7 @@ A copy can act alone only through a lease or a proposal. Both now carry their au
 The rule about addresses stays, since it ends the stall sooner.
 
 What is left: a proposal is checked against the manager's mirror, and its swap does not guard the drive's record. So a manager that has missed the clone's whole start could accept one, if the group's config has not changed since.
-Leases wait for a current mirror. Two clones that start together can also both end, as in 4 runs of 24.
+Leases wait for a current mirror. Two clones that start together could also both end, as in 4 runs of 24. With release 3, both ended in none of 126 tries. We do not know that it cannot happen.
 
 A third model run repeated the old attacks: none of 14 runs read older data. In three more, `trust-survivor` then brought back every saved block. It made no new attack, and raised three doubts by reading, which are untested:
 

@@ -188,6 +188,23 @@ mod tests {
         }
     }
 
+    /// Nobody can check the complaint, and an honest gateway needs the stand-in for as long as it is true.
+    #[test]
+    #[should_panic(expected = "it has kept the lead for a day")]
+    fn known_bug_a_gateways_word_alone_keeps_a_stand_in_for_ever() {
+        let (me, mut stand_ins) = (DriveId(2), StandIns::default());
+        let members = [2, 1, 3].map(|n| (DriveId(n), holdfast_map::RackId::named(&n.to_string())));
+        let mut record = GroupRecord::found(GroupId(0), &members);
+        assert!(stand_ins.admit(Time(0), SILENCE, &record, GatewayId(1)));
+        record.config += 1;
+        stand_ins.note_record(Time(0), SILENCE, &record, me);
+        let ends = (0..24 * 3600).map(|it| Time(0) + Duration::from_secs(it)).any(|now| {
+            stand_ins.remind(now, record.id);
+            !stand_ins.stays(now, record.id)
+        });
+        assert!(ends, "it has kept the lead for a day");
+    }
+
     /// A primary hands over to nobody while it stays, so a drain of its drive waits too.
     #[test]
     #[should_panic(expected = "it still keeps the lead")]

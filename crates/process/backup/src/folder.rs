@@ -14,6 +14,8 @@ use walkdir::{DirEntry, WalkDir};
 
 pub(crate) struct Folder {
     pub root: PathBuf,
+    /// As it was given, but absolute. Its links may lie in the share, and so be gone with that.
+    pub name: PathBuf,
     /// The root, or as much of it as existed. While it is held open, no other can have its identity.
     anchor: (PathBuf, OwnedFd),
 }
@@ -27,7 +29,7 @@ impl Folder {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let held = rustix::fs::open(&anchor, flags, Mode::empty())?;
         let root = anchor.components().chain(path.strip_prefix(known)?.components()).collect();
-        Ok(Self { root, anchor: (anchor, held) })
+        Ok(Self { root, name: path.components().collect(), anchor: (anchor, held) })
     }
 
     pub fn check_is_in_place(&self) -> Result<()> {

@@ -77,9 +77,9 @@ impl Repository {
         Ok(names)
     }
 
-    /// Its path without links, if it is one.
+    /// Its path, if it is one. That does not depend on what is mounted.
     pub fn folder(&self) -> Option<&std::path::Path> {
-        self.folder.as_ref().map(|it| &*it.root)
+        self.folder.as_ref().map(|it| &*it.name)
     }
 
     /// Whether it is a folder with no trace of a backup, as a bare mount point is.

@@ -270,3 +270,30 @@ fn first_backups_to_several_folders_can_begin_together() -> Result<()> {
     assert_eq!(count(&json(&cluster, "volume show db")?["backup_folders"]), 6);
     cluster.finish()
 }
+
+/// `beneath` is run while the share is away.
+fn back_up_without_the_share(beneath: &str) -> Result<shell::Finished> {
+    let cluster = Cluster::up(one_drive_each())?;
+    let script = format!(
+        "$H volume create db --size 1M; $H volume create new --size 1M
+        mkdir -p mount/2027; ln -s 2027 mount/now; $H backup create db --to mount/now
+        mv mount away; mkdir mount; {beneath}"
+    );
+    shell::run(&mut crate::imports::bash(&cluster, &script))?;
+    let outcome =
+        shell::attempt(&mut crate::imports::bash(&cluster, "$H backup create db --to mount/now"))?;
+    cluster.finish().and(Ok(outcome))
+}
+
+#[test]
+fn a_link_in_a_share_does_not_hide_that_it_is_not_mounted() -> Result<()> {
+    assert!(back_up_without_the_share(":")?.stderr.contains("See that it is mounted"));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it went beneath the mount point")]
+fn known_bug_one_backup_beneath_a_mount_point_admits_all() {
+    let outcome = back_up_without_the_share("$H backup create new --to mount/now --new-folder");
+    assert!(outcome.unwrap().code != Some(0), "it went beneath the mount point");
+}

@@ -10,3 +10,4 @@
 | Three tests in `whole_writes.rs` whose names end in `a_paused_guests_write_be_given_up`: the other client is another process. | It is another connection of the same process. The assertions are the same. | Two processes can no longer both write after a restart. |
 | `a_guest_that_was_answered_while_paused_can_be_loaded` waited for a second redial before the save. | It saves as soon as the write has landed. | [The save itself](bug-paused-guest-cannot-be-loaded.md) now brings that redial. |
 | `known_bug_a_paused_guest_is_answered_as_it_is_saved` waited for the write to land during the save. | `a_paused_guest_whose_gateway_returns_as_it_is_saved_can_be_loaded` gives it a second to, and also demands that it is answered on the destination. | It no longer lands until then. |
+| `a_volume_that_came_while_descriptors_were_short_gets_its_sockets_later` lowered the limit to 3. | It lowers it to the first descriptor that is free. | `poll` refuses more descriptors than the limit, so a gateway with four lanes ended. Running out does not do that. |

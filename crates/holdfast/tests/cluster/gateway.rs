@@ -235,11 +235,14 @@ fn over_tcp_no_second_client_passes_for_an_idle_one_after_a_reload() -> Result<(
 fn a_volume_that_came_while_descriptors_were_short_gets_its_sockets_later() -> Result<()> {
     let cluster = Cluster::up(spec())?;
     let gateway = cluster.process("gateway1")?.pid.expect("it runs").to_string();
-    connect(&cluster.volume("first", "--size 8M")?)?.flush()?;
+    let mut first = connect(&cluster.volume("first", "--size 8M")?)?;
+    first.flush()?;
     let limit = |most: &str| {
         shell::script(r#"prlimit --pid "$1" --nofile="$2":"#, [gateway.as_str(), most])
     };
-    limit("3")?;
+    // Any lower, and `poll` could refuse the descriptors that it has.
+    let is_free = |it: &u32| fs::read_link(format!("/proc/{gateway}/fd/{it}")).is_err();
+    limit(&(0..).find(is_free).expect("it has only so many").to_string())?;
     cluster.run("volume create disk --size 8M")?;
     refused(&mut cluster.command("volume uri disk"), "cannot make its socket")?;
     limit("1024")?;

@@ -22,3 +22,9 @@ No back end can prevent that at a bearable cost:
 | Answer no read until QEMU has taken its pages from the log. | This is safe. But QEMU reads the log once in each pass, and cannot be asked to, so every read would wait for up to a whole pass over the guest's memory. |
 
 **Tests.** `a_guest_that_arrives_without_its_last_pages_does_not_run`, and with Linux `a_guest_that_leaves_without_its_dirty_log_never_runs_and_a_reload_waits`. The planted bug is `vhost-stale-guest-runs`.
+
+## Migrations with the fix
+
+`holdfast-lab migrations --vhost-user` passed 100 migrations with its default troubles, 50 for each of seeds 1 and 2, on a heavily loaded machine. The guest read back 319,140 writes, and had all of 33,082 confirmed transactions.
+One of them ended while the source's gateway was away, so its destination never ran and its source went on. Of 36 more that each killed the source's gateway, with seed 3, five did. None showed stale memory or an error.
+A first run of seed 2 ended in its last migration, because its cluster's folder was deleted under it.

@@ -23,6 +23,10 @@ impl Presented {
         &self.accepted
     }
 
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
     /// The same peer has proved a later credential.
     pub fn renew(
         &mut self,

@@ -17,7 +17,7 @@ use crate::support::{MIB, connect, expect_at, json, noise, refused, spec};
 fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let address = claim_address()?;
-    let _gateway = replace_gateway(&mut cluster, &format!("--lanes 2 --nbd-listen {address}"))?;
+    let gateway = replace_gateway(&mut cluster, &format!("--lanes 2 --nbd-listen {address}"))?;
     let mine = cluster.volume("mine", "--size 32M")?;
     cluster.volume("theirs", "--size 32M")?;
     let folder = cluster.run("credential issue nbd-client backup --volume mine")?.trim().to_owned();
@@ -62,6 +62,11 @@ fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
     waiting.args(qemu).args(["-c", "write -P 8 0 4k", "-c", "sleep 600000"]);
     let _waiting = shell::Running::start(&mut waiting)?;
     eventually("its write", || Ok(expect_at(&mut connect(&mine)?, 0, &[8; 4096]).ok()))?;
+    // A reload keeps that connection, and must keep its certificate too.
+    let mut witness = connect(&mine)?;
+    gateway.signal(rustix::process::Signal::HUP)?;
+    eventually("the reload", || Ok(witness.flush().is_err().then_some(())))?;
+    connect(&mine)?.flush()?;
     cluster.run("credential revoke nbd-client-backup")?;
     await_audit(&cluster, "nbd-client-backup", "to keep an NBD connection")?;
     assert!(run("nbdinfo", &[&uri("mine")]).is_err());

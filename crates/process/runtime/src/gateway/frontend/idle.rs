@@ -18,6 +18,8 @@ use super::{End, Frontend, Input, Seat, Signal};
 
 pub struct IdleConnection {
     pub attachment: AttachmentId,
+    /// The client's certificates, in DER, if it used TLS.
+    pub chain: Option<Vec<Vec<u8>>>,
     pub socket: OwnedFd,
 }
 

@@ -1,7 +1,7 @@
 //! Whether a block that the copies have lost was still on some drive when the harm was over.
 //!
-//! Invariant: a block may be lost only if no drive that still exists held it. Nothing excuses that,
-//! whatever was harmed, since a copy that is erased or overwritten afterwards is our own doing.
+//! Invariant: a block may be lost only if no drive that still exists held it, whatever was harmed,
+//! since a copy that is erased or overwritten afterwards is our own doing. Only a revived copy is excused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -98,7 +98,7 @@ fn is_intact(content: &Content) -> bool {
 
 impl World<'_> {
     /// The writes that a counted copy lacks now, each with a drive that held it.
-    pub fn needless_losses(&self, remains: &Remains) -> Vec<(DriveId, Write)> {
+    pub fn needless_losses(&mut self, remains: &Remains) -> Vec<(DriveId, Write)> {
         let now = Remains::of(self);
         let counts = |drive, group| now.records.iter().any(|it| it.id == group && it.counts(drive));
         let of_counted = |writes: Vec<(DriveId, Write)>| -> BTreeSet<Write> {
@@ -114,8 +114,8 @@ impl World<'_> {
         let was_needless = |&(drive, write @ (group, object, ..)): &(DriveId, Write)| {
             is_lost(&write)
                 && drives.contains(&drive)
-                && !remains.is_revived(drive, group)
                 && !self.excuses.given_up.contains(&(group, object.volume))
+                && !self.excuses.revived_copy(remains.is_revived(drive, group))
         };
         remains.writes(is_intact).into_iter().filter(was_needless).collect()
     }

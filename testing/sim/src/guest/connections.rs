@@ -121,7 +121,7 @@ impl World<'_> {
             lane.disconnect(client, Parting::HangUp);
             self.disks[disk].refused.insert(id, why);
             self.tally.add("guest-refused", name_of(why), 1);
-            if !is_new || !guest.may_be_refused {
+            if !self.excuses.refused_guest(is_new && guest.may_be_refused) {
                 self.fail("a guest is refused without cause", format!("{id:?}: {why}"));
             }
         } else {

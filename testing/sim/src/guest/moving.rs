@@ -94,11 +94,10 @@ impl World<'_> {
         if self.scenario.profile != Profile::Migrations {
             return;
         }
-        let writer = self.guest_mut(id).expect("it has just been answered");
-        // It was under way when the other's began.
-        if writer.is_stale {
+        if self.excuses.overlapping_write(self.guest(id).is_some_and(|it| it.is_stale)) {
             return;
         }
+        let writer = self.guest_mut(id).expect("it has just been answered");
         writer.source = None;
         let disk = writer.disk;
         self.disks[disk].written_at = Some(self.processes[pid].machine);

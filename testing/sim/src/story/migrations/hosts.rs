@@ -77,14 +77,15 @@ impl World<'_> {
         let may_fail = |world: &Self| is_moot(world) || (is_taken && source.is_some());
         if let Err(error) = self.ask_unless(request.clone(), may_fail)? {
             let refused = self.failure("a call was refused", format!("{request:?}: {error}"));
-            return if may_fail(self) { Ok(false) } else { Err(refused) };
+            let is_fair = is_moot(self) || self.excuses.refused_offer(may_fail(self));
+            return if is_fair { Ok(false) } else { Err(refused) };
         }
         self.insist("an attachment does not become ready", |world| {
             let all = world.look_at(disk)?.attachments;
             let own = all.iter().find(|it| Some(&it.gateway) == gateway.as_ref());
             Ok(match own {
                 _ if is_moot(world) => Some(false),
-                None if may_be_turned_down => Some(false),
+                None if world.excuses.refused_offer(may_be_turned_down) => Some(false),
                 own => own.is_some_and(|it| it.ready).then_some(true),
             })
         })

@@ -17,8 +17,11 @@ Beside all that the others do, it backs up live volumes and snapshots, restores,
 It first kills a command, or gives it between 20 ms and 3 s, and then repeats it. The new story `long-outage` takes the servers, gateways, managers or etcd away for longer than a repeat's 10 s.
 A backup of a live volume is judged as a snapshot, against the guest's requests. A rename or a delete is judged as a flush. A command that panics now fails any story.
 
-Of the promises that no outside check had, it covers S14, S17, K1, K5, J4 and C18, and parts of S15, S16, S18, K2, K3, K6, K7 and K12.
-These still have only the suite's tests: S19, S20, K4, K8, K10, K11, J1 to J3, J5 to J7, C15 to C17, C19, and the sections U, P and M.
+Of the promises that no outside check had, [the list](../docs/promises.md) now names a story for S14 to S18, K1, K2, K5, K7, K9, K12 and J4, most of them in part.
+S19, S20, the rest of K and J, C15 to C19 and the sections U, P and M still have none.
+
+Two runs of the story `keepers`, and two random runs of seven minutes with two keepers each, found no violation. They made 52 backups and 50 restores, and repeated 128 commands.
+The story notices an export that is zeroed and a prune that does nothing.
 
 ## Wrong guesses
 

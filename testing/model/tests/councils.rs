@@ -2,13 +2,21 @@
 
 use holdfast_model::councils::{Councils, Rule};
 
+fn holds(lists: Vec<u8>) {
+    let verdict = Councils { without: None, lists }.check(2);
+    assert!(verdict.violation.is_none() && verdict.reached.len() == 1, "{verdict:?}");
+    println!("{} states", verdict.states);
+}
+
 #[test]
 fn holds_when_managers_are_added_removed_or_replaced() {
-    for lists in [vec![0b001, 0b111], vec![0b011, 0b110]] {
-        let verdict = Councils { without: None, lists }.check(2);
-        assert!(verdict.violation.is_none() && verdict.reached.len() == 1, "{verdict:?}");
-        println!("{} states", verdict.states);
-    }
+    holds(vec![0b001, 0b111]);
+    holds(vec![0b011, 0b110]);
+}
+
+#[test]
+fn holds_when_one_of_three_managers_is_replaced() {
+    holds(vec![0b0111, 0b1110]);
 }
 
 #[test]

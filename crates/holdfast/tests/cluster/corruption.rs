@@ -324,6 +324,33 @@ fn status_names_a_merge_that_waits_for_the_drive_that_has_a_block() -> Result<()
     scene.cluster.finish()
 }
 
+/// The merge begins once the absent copy has been rebuilt, from damaged ones.
+#[test]
+fn status_names_a_merge_that_waits_at_a_damaged_block() -> Result<()> {
+    const LOST: usize = 5 * MIB;
+    let options = vec!["--rebuild-grace=2s".to_owned()];
+    let mut scene = Scene::on(Cluster::up(Spec { racks: 4, options, ..files() })?)?;
+    scene.cluster.run("snapshot create precious@old")?;
+    scene.data = noise(2, SIZE);
+    save(&mut scene.disk, &scene.data)?;
+    scene.cluster.wait_healthy()?;
+    let mut away = 0;
+    while !scene.holds(away, LOST)? {
+        away += 1;
+    }
+    for drive in away + 1..4 {
+        scene.corrupt_if_held(drive, &[LOST])?;
+    }
+    let name = format!("server{}", away + 1);
+    scene.cluster.kill(&[&name])?;
+    scene.cluster.run("snapshot delete precious@old")?;
+    scene.await_problem(&["deleted snapshots has paused for volume precious", "damaged block"])?;
+    scene.cluster.start(&[&name])?;
+    await_merge(&scene.cluster, "precious")?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
 /// The group is rebuilt from a damaged copy while the two good ones are away.
 #[test]
 fn old_copies_are_kept_until_they_have_been_asked_for_a_lost_block() -> Result<()> {

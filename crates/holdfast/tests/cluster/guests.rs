@@ -43,7 +43,7 @@ fn over_vhost_user_postgresql_only_pauses() -> Result<()> {
 
 #[test]
 fn encrypted_postgresql_keeps_what_it_confirmed_and_no_drive_holds_its_text() -> Result<()> {
-    cut(Frontend::Encrypted, &[Cut::Everything], 1)
+    cut(Frontend::Encrypted, &[Cut::Everything, Cut::Storage, Cut::Gateway], 3)
 }
 
 #[test]

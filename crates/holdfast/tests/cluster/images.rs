@@ -148,6 +148,10 @@ fn an_image_that_is_cut_or_changes_is_refused() -> Result<()> {
     let script = "copy; holdfast volume detach _importing.disk --force";
     refused(&mut with_copy(&cluster, "import in.raw disk", script)?, "by force")?;
     assert_eq!(names(&cluster)?, [""; 0]);
+    let script =
+        format!("{script}; holdfast volume attach _importing.disk --holder unfinished-import/1");
+    refused(&mut with_copy(&cluster, "import in.raw disk", &script)?, "nothing was imported")?;
+    assert_eq!(names(&cluster)?, ["_importing.disk"], "it is the other filler's now");
     cluster.finish()
 }
 

@@ -240,3 +240,44 @@ fn busy_managers_rebuild_the_last_groups_as_well_as_the_first() {
     waiting.retain(|group| group.member(failed).is_some() && group.members.len() == 3);
     assert_eq!(Vec::from_iter(waiting.iter().map(|group| group.id)), []);
 }
+
+#[test]
+fn a_move_back_to_a_drive_that_was_let_go_waits_for_a_full_reading() {
+    let mut world = World::healthy(4, 8, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let drive = world.servers[0].bays[0].drive;
+    let group = world.groups().into_iter().find(|it| it.member(drive).is_some()).unwrap().id;
+    world.servers[0].bays[0].kept.insert(group);
+    world.servers[0].up = false;
+    world.run(GRACE_S + 20);
+    (world.servers[0].up, world.script.slow_verification) = (true, true);
+    world.call(0, Request::PauseBalancer { paused: false }).unwrap();
+    world.run(60);
+    let moves_back = |world: &World| {
+        let groups = world.groups().into_iter().filter(|it| it.let_go.contains(&drive));
+        groups.filter(|it| it.counts(drive) && it.counted().count() == 4).count()
+    };
+    assert!(moves_back(&world) > 0);
+    world.script.slow_verification = false;
+    world.run(60);
+    assert_eq!(moves_back(&world), 0);
+}
+
+#[test]
+fn a_group_that_needs_four_old_copies_gets_no_third_until_one_returns() {
+    let mut world = World::healthy(12, 12, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let mut away = 0;
+    for _ in 0..4 {
+        let drive = world.groups()[0].counted().next().unwrap();
+        away = world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+        world.servers[away].up = false;
+        world.script.needs.push(drive);
+        world.run(GRACE_S + 20);
+    }
+    assert_eq!(world.groups()[0].counted().count(), 2);
+    assert_says(&world.status(0), "too many old ones are listed");
+    world.servers[away].up = true;
+    world.run(20);
+    assert_eq!(world.groups()[0].counted().count(), 3);
+}

@@ -109,9 +109,23 @@ fn a_destination_that_never_ran_neither_takes_the_volume_nor_writes() -> Result<
 
 #[test]
 fn a_destination_that_has_redialled_goes_on_with_the_write_that_came_with_it() -> Result<()> {
+    redial_and_go_on(|pair| {
+        pair.migrate_while_writing("older")?;
+        pair.restart_destinations_gateway()
+    })
+}
+
+#[test]
+fn so_does_one_that_redialled_before_the_migration() -> Result<()> {
+    redial_and_go_on(|pair| {
+        pair.restart_destinations_gateway()?;
+        pair.migrate_while_writing("older")
+    })
+}
+
+fn redial_and_go_on(migrate: fn(&mut Pair) -> Result<()>) -> Result<()> {
     let mut pair = Pair::new()?;
-    pair.migrate_while_writing("older")?;
-    pair.restart_destinations_gateway()?;
+    migrate(&mut pair)?;
     pair.destination.monitor().call("cont", json!({}))?;
     pair.destination.run(AWAIT_WRITE)?;
     pair.destination.run(&write("newer"))?;

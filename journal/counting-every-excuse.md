@@ -6,7 +6,7 @@ No seed draws anything new. None of them could go: each is still used, except `r
 | Excuse | Seeds that used it | Cap |
 |---|---|---|
 | `guest-refused` | 80 of 123 in `migrations`, 5 of 116 in `lostmap` | 75%, 15% |
-| `resize-refused` | 27 of 123, 2 of 116 | 30%, 6% |
+| `resize-refused` | 27 of 123, 2 of 116, and 2 of 186 in `detours` | 30%, 6%, 6% |
 | `overlapping-write` | 4 of 123, none | 4% |
 | `offer-refused` | None. An earlier build had 4 of 500, and 1 of 311. | 4% |
 | `restart-after-fork` | None. An earlier build had 1 of 311 in `lostmap`. | 3% |

@@ -175,7 +175,7 @@ Those commands are now in `holdfast-lab`.
 - [Checks that failed by chance](chance-failures.md)
 - [Marking a group's progress](marking-a-groups-progress.md)
 - [Not believing a store](not-believing-a-store.md)
-- [Tests that release 3's fixes changed](changed-tests.md)
+- [Tests that changed, and a second reader's verdict on each](changed-tests.md)
 - [Opening release 3](opening-release-3.md)
 - [Sealing the last write](sealing-the-last-write.md)
 - [The managers know that a volume is being filled](unfinished-volumes.md)
@@ -191,6 +191,7 @@ Those commands are now in `holdfast-lab`.
 - [A verdict on each limit of security](review-of-security-limits.md)
 - [Two random operators](two-random-operators.md)
 - [Verdicts on what the journal admitted about drives and copies](verdicts-on-drives-and-copies.md)
+- [Counting every excuse](counting-every-excuse.md)
 
 ## Bugs
 
@@ -244,6 +245,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Closing a drive froze the figures of space](bug-closed-drive-freezes-the-space-figures.md)
 - [A command that "has done nothing" rolled back for good](bug-command-that-did-nothing-purges.md)
 - [Compaction made a wrong read last](bug-compaction-copies-unchecked.md)
+- [The comparison of a large, empty qcow2 file took half a minute](bug-comparison-of-a-large-qcow2-is-slow.md)
 - [A copy of a Btrfs passed for the original](bug-copied-btrfs-drive-is-believed.md)
 - [A copy through `--via` could not be repeated](bug-copy-by-via-never-resumes.md)
 - [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md)
@@ -505,6 +507,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Removals, moves and merges each had their own idea of which drives hold blocks](bug-remove-erases-a-former-witness.md)
 - [A retired rack counted as dark for ever](bug-removed-rack-counts-as-dark.md)
 - [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md)
+- [A repeated restore was told to choose another name](bug-repeat-meets-its-killed-try.md)
 - [A repeated backup turned a lost block into zeros](bug-repeated-backup-zeroes-a-lost-block.md)
 - [A flush succeeded on the word that had answered the last one](bug-repeated-flush-reuses-word.md)
 - [A repeated forced attach deposed the guest that it had kept](bug-repeated-forced-attach-deposes-its-own-guest.md)
@@ -618,6 +621,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An unaligned trim failed on full drives](bug-unaligned-trim-on-full-drives.md)
 - [An unaligned trim purged the trash](bug-unaligned-trim-purges-the-trash.md)
 - [Cinder could not take over a volume that was back from the trash](bug-undeleted-volume-cannot-be-managed.md)
+- [An undone upgrade left old receipts for the next](bug-undone-reload-leaves-old-receipts.md)
 - [Whole volumes were locked as unfinished during an upgrade](bug-unfinished-among-mixed-builds.md)
 - [An unfinished volume could be renamed, and protection had gaps](bug-unfinished-volume-is-renamed.md)
 - [Three bugs that the mark of unfinished volumes brought](bug-unfinished-volumes-beside-release-2.md)

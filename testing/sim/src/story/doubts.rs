@@ -192,6 +192,50 @@ mod tests {
         }
     }
 
+    fn trust_the_survivor(world: &mut World) -> Result<(), Failure> {
+        let groups = vec![world.first_group().id];
+        let _ = world.ask(Request::TrustSurvivors(TrustSurvivors { groups }))?;
+        world.run_for(millis(10_000))
+    }
+
+    /// The second drive doubts the write, or has lost it. Either way only the third can say that it was saved.
+    #[test]
+    fn no_survivor_is_trusted_while_the_intact_copy_is_only_late() {
+        fn plot(world: &mut World, [a, b, c]: [usize; 3], harm: Harm) -> Result<(), Failure> {
+            harm_the_last_write(world, [(a, Harm::RotOfData), (b, harm)], &[c])?;
+            world.read_everything();
+            world.run_for(millis(10_000))?;
+            let (late, status) = (world.first_group().members, world.status()?);
+            assert_eq!(status.groups_with_survivor, [], "trust-survivor is advised");
+            let (_, missing) = world.group_in_doubt().expect("the group waits");
+            assert!(missing.len() == 1 && late.iter().any(|it| it.drive == missing[0]));
+            let advice = format!("Bring back drive {}", missing[0]);
+            assert!(status.problems.iter().any(|it| it.remedy.contains(&advice)), "{status:?}");
+            trust_the_survivor(world)?;
+            world.restore_power(c);
+            world.quiesce()
+        }
+        keeps_the_promises(|world, cast| plot(world, cast, Harm::RotWithSeals));
+        keeps_the_promises(|world, cast| plot(world, cast, Harm::LostWithoutTrace));
+    }
+
+    /// The damaged copy returns next, and the intact one last.
+    #[test]
+    fn nor_is_a_lone_one_whose_last_write_has_rotted_with_its_seal() {
+        keeps_the_promises(|world, [a, b, c]| {
+            harm_the_last_write(world, [(a, Harm::RotOfData), (b, Harm::RotWithSeals)], &[a, c])?;
+            world.read_everything();
+            world.run_for(millis(10_000))?;
+            assert_eq!(world.status()?.groups_with_survivor, [], "trust-survivor is advised");
+            trust_the_survivor(world)?;
+            for late in [a, c] {
+                world.restore_power(late);
+                world.run_for(millis(10_000))?;
+            }
+            world.await_health()
+        });
+    }
+
     /// How many of these cuts under load leave a group waiting for its third copy.
     fn waits(seeds: std::ops::Range<u64>, method: SyncMethod, spares_gateways: bool) -> usize {
         let waits = |&seed: &u64| {

@@ -407,7 +407,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
 
 /// Advice on the members that are not up, or that their group cannot reach.
 fn bring_back(view: View, groups: &[GroupId]) -> String {
-    let (mut drives, mut left_alone) = (BTreeSet::<DriveId>::new(), BTreeSet::new());
+    let (mut drives, mut left_alone) = (BTreeSet::new(), BTreeSet::<DriveId>::new());
     for id in groups {
         let group = &view.map.groups[id];
         let members = group.members.iter().map(|member| member.drive);
@@ -427,6 +427,7 @@ fn bring_back(view: View, groups: &[GroupId]) -> String {
         ) = view.stall(*id)
         {
             drives.extend(missing);
+            left_alone.extend(missing.iter().filter(|&&it| loss::is_left_alone(view, group, it)));
         }
     }
     let mut by_advice = BTreeMap::<_, Vec<_>>::new();

@@ -435,6 +435,19 @@ fn an_old_copy_is_waited_for_beside_a_witness_that_has_been_relieved() {
     assert!(refusal.message.contains(&format!("drive {old_copy} of")), "{refusal}");
 }
 
+#[test]
+fn status_says_how_to_use_a_copy_that_is_both_awaited_and_left_alone() {
+    let mut world = World::healthy(4, 8, 1);
+    leave_an_old_copy_and_a_witness(&mut world);
+    world.servers.iter_mut().for_each(|it| it.up = true);
+    let group = world.groups().remove(0);
+    let missing = vec![group.members[2].drive];
+    world.script.uncounted_say = Some(CopyState::LeftAlone);
+    world.script.primaries_say = Some(CopyState::Stalled(Stall::TailInDoubt { missing }));
+    world.run(3);
+    assert_says(&world.status(0), "so that use can be made of");
+}
+
 /// The old copy was away when an operator trusted a survivor, and has come back with a later write.
 #[test]
 fn no_loss_is_accepted_while_the_old_copy_is_left_alone() {

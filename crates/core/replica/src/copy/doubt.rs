@@ -109,12 +109,14 @@ pub fn ends_in_doubt(record: &GroupRecord, answers: &Answers, shorter: &ReplicaI
 /// Whether an operator has trusted a copy whose own last writes have rotted with their seal. That it is no old
 /// image does not show them to be unsaved. So a longer history is kept, and its damaged blocks read as errors.
 pub fn keeps_damaged_writes(record: &GroupRecord, answers: &Answers) -> bool {
-    answers.iter().any(|&(drive, said)| {
-        record.trusted == Some(drive)
-            && *said.seals
-            && said.doubted_through > reached(said)
-            && ends_in_doubt(record, answers, said)
-    })
+    answers
+        .iter()
+        .any(|&(it, said)| record.trusted == Some(it) && has_rotted(record, answers, said))
+}
+
+/// Whether this copy's own last writes may be saved, and have rotted with their seal. No cut does that.
+pub fn has_rotted(record: &GroupRecord, answers: &Answers, said: &ReplicaInfo) -> bool {
+    *said.seals && said.doubted_through > reached(said) && ends_in_doubt(record, answers, said)
 }
 
 /// Fails if a drive that does not answer may have a saved write after `last`.
@@ -177,7 +179,7 @@ fn lacking<'a>(
 }
 
 /// Its last operation, or the start of its last epoch if it has none of that.
-fn reached(said: &ReplicaInfo) -> Version {
+pub fn reached(said: &ReplicaInfo) -> Version {
     said.head.max(said.delta.map_or(said.activated, |delta| delta.epoch).at(0))
 }
 

@@ -5,12 +5,14 @@
 //! some drive may have the block beneath. A guest might have read that write before it was damaged, for all
 //! that anyone could tell later. So its marker would displace that block, which is saved.
 
+use std::collections::BTreeSet;
+
 use holdfast_block::{DriveId, Version};
 use holdfast_map::GroupRecord;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::ReplicaInfo;
 
-use super::doubt::{ends_in_doubt, keeps_damaged_writes};
+use super::doubt::{ends_in_doubt, has_rotted, keeps_damaged_writes, reached};
 use super::second::{self, Seconded};
 use super::successor::{self, Search};
 use super::votes::{Verdict, holds, proves_old, votes};
@@ -46,6 +48,31 @@ pub fn awaited_for(record: &GroupRecord, write: Version) -> impl Iterator<Item =
 /// undone. The epoch then numbers an operation before any new guest sees that write.
 pub fn must_be_marked_as_served(record: &GroupRecord, last: Version) -> bool {
     !record.witnesses.is_empty() || awaited_for(record, last).any(|drive| !record.counts(drive))
+}
+
+/// An operator is asked to give up damaged writes only once no drive is left that may have them intact.
+pub fn first_await_the_missing(record: &GroupRecord, answers: &Answers, stall: Stall) -> Stall {
+    let answer = |drive| answers.iter().find(|it| it.0 == drive).map(|it| it.1);
+    let has_rotted = |drive| answer(drive).is_some_and(|it| has_rotted(record, answers, it));
+    let intact = match stall {
+        Stall::NewestIsDamaged { intact } => intact,
+        Stall::TooFewVotes { ref voters, .. } if voters.len() == 1 && has_rotted(voters[0]) => {
+            voters[0]
+        }
+        _ => return stall,
+    };
+    let shorter = answer(intact).map_or(Version::ZERO, reached);
+    let longer = answers.iter().map(|(_, said)| said.head).filter(|&head| head > shorter);
+    let damaged = longer.chain(has_rotted(intact).then_some(shorter));
+    let awaited = BTreeSet::from_iter(damaged.flat_map(|write| awaited_for(record, write)));
+    let missing = Vec::from_iter(awaited.into_iter().filter(|&drive| answer(drive).is_none()));
+    if !record.can_spare_the_tails_of(&missing) {
+        Stall::TailInDoubt { missing }
+    } else if record.counts(intact) {
+        Stall::NewestIsDamaged { intact }
+    } else {
+        stall
+    }
 }
 
 /// How voters get past a damaged tail.

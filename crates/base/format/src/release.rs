@@ -61,8 +61,9 @@ impl Release {
     pub const ONE: Self = Self(1);
     pub const TWO: Self = Self(2);
     pub const THREE: Self = Self(3);
+    pub const FOUR: Self = Self(4);
     /// The newest that this build knows. It can express every value.
-    pub const LATEST: Self = Self::THREE;
+    pub const LATEST: Self = Self::FOUR;
 
     /// It may be later than this build knows, as a peer's can be. It then has the latest shapes here.
     pub const fn numbered(number: u8) -> Self {

@@ -313,7 +313,7 @@ mod tests {
     #[test]
     fn neighbouring_releases_speak_the_older_and_no_others_speak() {
         let build = |it: u8| Build { release: Release::numbered(it), commit: it.into() };
-        let cases = [(3, 3, Some(3)), (3, 2, Some(2)), (3, 4, Some(3)), (3, 5, None), (2, 1, None)];
+        let cases = [(4, 4, Some(4)), (4, 3, Some(3)), (4, 5, Some(4)), (4, 6, None), (4, 2, None)];
         for (dialer, acceptor, agreed) in cases {
             let first = Greeting::new(member(LANE), SHARD, false).of_build(build(dialer));
             let second = Greeting::new(member(SHARD), SHARD, false).of_build(build(acceptor));

@@ -23,8 +23,10 @@ use super::{
 };
 
 const PREFIX: &str = "holdfast/";
-pub(super) const VERSIONS: Format =
-    Format::new("map", &[(13, Release::ONE), (14, Release::TWO), (15, Release::THREE)]);
+pub(super) const VERSIONS: Format = Format::new(
+    "map",
+    &[(13, Release::ONE), (14, Release::TWO), (15, Release::THREE), (16, Release::FOUR)],
+);
 pub const FORMAT: u8 = VERSIONS.newest();
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;

@@ -14,8 +14,10 @@ use holdfast_wire::catalog::Fragment;
 pub use packing::Packing;
 
 /// The first byte of every block.
-const VERSIONS: Format =
-    Format::new("catalog", &[(1, Release::ONE), (2, Release::TWO), (3, Release::THREE)]);
+const VERSIONS: Format = Format::new(
+    "catalog",
+    &[(1, Release::ONE), (2, Release::TWO), (3, Release::THREE), (4, Release::FOUR)],
+);
 pub const FORMAT: u8 = VERSIONS.newest();
 
 pub fn object(index: u32) -> ObjectKey {

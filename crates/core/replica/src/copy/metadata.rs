@@ -34,8 +34,10 @@ pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-const VERSIONS: Format =
-    Format::new("copy-metadata", &[(9, Release::ONE), (10, Release::TWO), (11, Release::THREE)]);
+const VERSIONS: Format = Format::new(
+    "copy-metadata",
+    &[(9, Release::ONE), (10, Release::TWO), (11, Release::THREE), (12, Release::FOUR)],
+);
 pub const FORMAT: u8 = VERSIONS.newest();
 
 /// A lone survivor's delta has a fixed base, so it can leave a stretch behind although there are enough.

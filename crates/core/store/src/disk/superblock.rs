@@ -12,8 +12,10 @@ use super::layout::{Layout, MAX_ROOT_PAGES, SUPERBLOCK_SLOTS, Tuning};
 use super::node::{NodeRef, Totals, Tree};
 use crate::{Identity, Label, Owner};
 
-const FORMAT: Format =
-    Format::new("drive", &[(10, Release::ONE), (11, Release::TWO), (12, Release::THREE)]);
+const FORMAT: Format = Format::new(
+    "drive",
+    &[(10, Release::ONE), (11, Release::TWO), (12, Release::THREE), (13, Release::FOUR)],
+);
 /// The newest.
 pub const FORMAT_VERSION: u32 = FORMAT.newest() as u32;
 /// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.

@@ -5,7 +5,7 @@
 use holdfast_block::ClusterId;
 use holdfast_golden::input::Input;
 use holdfast_manager::Record;
-use holdfast_map::{Attachments, Endpoint, KnownVersions, Route, SavedReceipt};
+use holdfast_map::{Attachments, Endpoint, KnownVersions, Route, SavedReceipt, Start};
 use holdfast_wire::catalog::Fragment;
 use holdfast_wire::control::PostedDeletes;
 use holdfast_wire::handshake::{Greeting, Greetings, Member, Side};
@@ -41,7 +41,7 @@ pub fn run(bytes: &[u8]) {
         }
         Kind::Attachments => _ = reread::<Attachments>(Release::LATEST, input),
         Kind::CatalogBlock => _ = reread::<Vec<Fragment>>(release, input),
-        Kind::Route => _ = reread::<Route>(release, input),
+        Kind::Route => _ = reread_as(release, input, route_as_said_in),
         Kind::History => _ = reread::<(Lineage, Delta, Stretch, Break, Fence)>(release, input),
         Kind::Versions => _ = reread::<(KnownVersions, PostedDeletes)>(release, input),
         Kind::Receipt => _ = reread::<SavedReceipt>(release, input),
@@ -49,7 +49,24 @@ pub fn run(bytes: &[u8]) {
     }
 }
 
-fn reread<T: Serialize + DeserializeOwned>(release: Release, mut input: Input) -> Option<T> {
+/// Releases before the third go without a route's starts.
+fn route_as_said_in(release: Release, route: &Route) -> Route {
+    let mut route = route.clone();
+    if release < Release::THREE {
+        route.sites.iter_mut().for_each(|it| it.start = Start::UNNAMED);
+    }
+    route
+}
+
+fn reread<T: Clone + Serialize + DeserializeOwned>(release: Release, input: Input) -> Option<T> {
+    reread_as(release, input, |_, value: &T| value.clone())
+}
+
+fn reread_as<T: Serialize + DeserializeOwned>(
+    release: Release,
+    mut input: Input,
+    as_said_in: fn(Release, &T) -> T,
+) -> Option<T> {
     let edits: Vec<Edit> = input.value()?;
     let made: T = release.deserialize(&mut input).ok()?;
     let mut bytes = release.encode(&made).expect("a release can express what it has read");
@@ -61,7 +78,8 @@ fn reread<T: Serialize + DeserializeOwned>(release: Release, mut input: Input) -
     let value = read?;
     for other in Release::all() {
         if let Ok(bytes) = other.encode(&value) {
-            assert_eq!(other.decode(&bytes).map(|it| latest(&it)), Ok(latest(&value)), "{other}");
+            let said = latest(&as_said_in(other, &value));
+            assert_eq!(other.decode(&bytes).map(|it| latest(&it)), Ok(said), "{other}");
         }
     }
     Some(value)

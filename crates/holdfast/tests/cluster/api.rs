@@ -185,7 +185,7 @@ pub fn try_every_operation(cluster: Cluster) -> Result<Times> {
     api.ask("confirmManagers", &[], Value::Null)?;
     api.ask("rebuildMap", &[], json!({"apply": true}))?;
     api.ask("showUpgrade", &[], Value::Null)?;
-    api.ask("finishUpgrade", &[], json!({"release": 3}))?;
+    api.ask("finishUpgrade", &[], json!({"release": holdfast_wire::Release::LATEST.number()}))?;
     for id in "scrub ready openapi status activity showMapRebuild credentials audit".split(' ') {
         api.ask(id, &[], Value::Null)?;
     }

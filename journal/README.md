@@ -9,6 +9,7 @@ Those commands are now in `holdfast-lab`.
 ## The job
 
 - [The main job, and how it is measured](main-job.md)
+- [Where a fleet's time goes](where-the-time-goes.md)
 - [The baseline: `first-working` beside Ceph](baseline.md)
 
 ## One drive
@@ -195,7 +196,7 @@ Those commands are now in `holdfast-lab`.
 
 ## Bugs
 
-Each says how the bug showed, what caused it, how it was fixed and what that cost. [The known issues](../README.md#known-issues) list those that are open.
+Each says how the bug showed, what caused it, how it was fixed and what that cost. [The known issues](../docs/known-issues.md) list those that are open.
 A name that begins `known_bug_` is that of a test while its bug was open. A reproduction or an original script is what first showed the bug, and is not kept here: the entry names the test that has replaced it.
 
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)

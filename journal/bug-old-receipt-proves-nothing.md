@@ -24,7 +24,7 @@ The models have no receipts, so the rule is in none of them.
 A gateway that was cut off for 24 breaks must be restarted, even if nothing was lost. A member that was off for as many compares every object. The wire protocol and the copies' metadata changed.
 
 **The review** stalled a gateway that was not cut off, in 3 of 40 seeds. Every server restarted once a second for half a minute, and its streams never opened in the moments between. That is the cost above, and we kept it,
-since the alternative is to guess. The gateway's log now gives the remedy too, and [the README](../README.md#known-issues) has it. A lane that only
+since the alternative is to guess. The gateway's log now gives the remedy too, and [the README](../docs/known-issues.md) has it. A lane that only
 reads a group's snapshots no longer keeps a receipt that nothing would renew. The simulator's count of a copy's rows now leaves out those of breaks and stretches, and the reviewing model found it as strict about fences.
 
 **Still open.** That stall is a known issue, with the test `known_bug_a_gateway_that_misses_two_dozen_restarts_of_a_group_is_refused`. No list of a fixed length can end it, since any one break may be

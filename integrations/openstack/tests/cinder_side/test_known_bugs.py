@@ -1,4 +1,4 @@
-"""Each shows a bug of the README's known issues, and fails the suite on the day that it is fixed."""
+"""Each shows a bug of docs/known-issues.md, and fails the suite on the day that it is fixed."""
 
 import pytest
 from cinder import objects

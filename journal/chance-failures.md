@@ -25,7 +25,7 @@ We played the case 2,245 times. The flush followed the last commit within 2 ms i
 - Waiting 2 ms before the flush would no longer try that moment at all.
 - Letting one flush in three rounds succeed, but never a second, would also be less strict.
 
-So neither the test nor the gateway has changed, and that small chance of a failure remains.
+So it was left as it was, until [the replacement below](#replaced-tests).
 
 ## `space_comes_back`
 
@@ -61,3 +61,18 @@ The runtime's tests of etcd use a loopback address of their own. No such failure
 - Seed 404309550796: a late report makes a manager suspect a twin, and it elects a replaced drive again, with half of its server's vote. Electing only drives that run ends that, but deals the seeds anew.
   In that deal, `lostmap` seed 353 failed with "the trash keeps what no clone needs". A volume had been purged while it had clones, and the map was then rebuilt without some drives.
   By our reading, that puts it in doubt, and the sweeper never erases such a volume. [That](bug-purged-parent-outlasts-its-last-clone.md) and the vote have since been fixed.
+
+## Tests that assumed that no server is ever late
+
+The whole suite later failed three times in four on one tree, each time in another test. Holdfast drops a server that is silent for 75 ms, and a busy machine
+silences one now and then. Repeating a test seldom shows that. So the harness now provokes it: `HOLDFAST_TEST_PAUSES` stops a random server for 100 to 300 ms at a time.
+The fourth failure was [a slow disk under etcd](bug-etcd-elects-nobody-on-a-slow-disk.md).
+
+### Replaced tests
+
+| Test | Its old check, and why that was wrong | Its new check |
+|---|---|---|
+| `a_witness_repairs_its_blocks…` | Exactly 48 blocks are found to damage, and the counters show 48 repairs. A replaced witness keeps its blocks for a while, and nobody repairs those. | At least 48 are damaged, on every drive that has any. Then three drives must again hold each object's good bytes, read from their files. No block is lost, even once every drive has finished the scrub. With no pause, only the same 48 repairs satisfy it. |
+| `a_small_fleet_keeps_its_samples` | At the first healthy moment the fullest drive has under 1.1 of the mean. Former witnesses still hold blocks then. | The same limit, which it waits for. |
+| `the_first_flush_after_two_copies_freeze_waits` | No flush succeeds after the freeze. The design allows one on word from the last 2 ms. | One may, if it was sent within 2 ms of the freeze. A second follows it at once and must wait. [The bug that the old test found](bug-repeated-flush-reuses-word.md) would answer that one too. |
+| All in `corruption::` | They searched and damaged one drive after another, so a verification could repair one copy before the next was damaged. They also took each drive to have every write. | They wait until the drives have the blocks, find them all, and flip the bits while the servers are frozen. What they then expect is unchanged. |

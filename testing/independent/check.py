@@ -209,6 +209,7 @@ def main():
             world.complain("crashes", panic)
         cluster.signal(signal.SIGCONT, *cluster.layout)
         cluster.run("local", "down", "--discard-retained")
+        cluster.move_etcd_to_disk()
         if network:
             network.remove()
     world.record.save(folder / "record.json")

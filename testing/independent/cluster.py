@@ -9,6 +9,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import tempfile
 import threading
 import time
 from collections import Counter
@@ -62,8 +63,19 @@ class Cluster:
         if boots:
             (Path(folder) / "boot.sh").write_text(BOOT_WRAPPER % folder)
             options.append(f"--role-exec=server=sh {folder}/boot.sh")
+        # etcd's data is in memory, because other work may be flooding the disk. No fault takes the kernel's cache.
+        self.etcd = Path(tempfile.mkdtemp(prefix="holdfast-etcd-", dir="/dev/shm")) / "etcd"
+        self.etcd.mkdir()
+        self.folder.mkdir()
+        (self.folder / "etcd").symlink_to(self.etcd)
         self.must("local", "up", "--dir", self.folder, "--drive-kind", drive_kind, "--detach", *options)
         self.read_layout()
+
+    def move_etcd_to_disk(self) -> None:
+        """Once it has stopped."""
+        (self.folder / "etcd").unlink()
+        self.copy(self.etcd, self.folder / "etcd")
+        shutil.rmtree(self.etcd.parent)
 
     def read_layout(self):
         self.layout = {process["name"]: process for process in self.json("local", "ps")}

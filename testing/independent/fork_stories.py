@@ -32,7 +32,8 @@ def forked_etcd(w, is_shared=False, urgent_grace="10m"):
     cluster.must("local", "stop", "etcd3", *["manager3"] * (not is_shared))
     cluster.copy(cluster.layout["etcd3"]["data_dir"], data)
     with ExitStack() as stack, open(folder / "logs" / "forked-etcd", "w") as log:
-        etcd = subprocess.Popen([*through, *command.split("\0")[:-1], "--force-new-cluster"], stdout=log, stderr=log)
+        words = [*through, *command.split("\0")[:-1], "--force-new-cluster"]
+        etcd = subprocess.Popen(words, cwd=folder, stdout=log, stderr=log)
         stack.callback(lambda: (etcd.kill(), etcd.wait()))
         if not is_shared:
             text = (folder / "cluster.toml").read_text()

@@ -116,6 +116,7 @@ impl Shape {
         let Self { dir, racks, servers_per_rack, drives_per_server, drive_size, options } = self;
         Ok(Spec {
             program: crate::product()?,
+            etcd_in_memory: dir.is_none(),
             parent: dir.unwrap_or_else(std::env::temp_dir),
             racks,
             servers_per_rack,

@@ -59,6 +59,7 @@ impl Fleet {
             .chain(["--role-exec=server=nice -n 15", "--role-exec=gateway=nice -n 10"]);
         let spec = Spec {
             parent: self.dir,
+            etcd_in_memory: false,
             racks: self.racks,
             servers_per_rack: self.servers_per_rack,
             drives_per_server: self.drives_per_server,
@@ -68,6 +69,7 @@ impl Fleet {
         };
         let report = fleet::run(&Plan {
             spec,
+            fullest_used_limit: f64::INFINITY,
             volumes: self.volumes as usize,
             attached: self.attached.min(self.volumes) as usize,
             callers: self.callers.into(),

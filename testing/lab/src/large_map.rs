@@ -39,6 +39,7 @@ impl LargeMap {
         let plan = Plan {
             spec: Spec {
                 parent: self.dir,
+                etcd_in_memory: false,
                 drives_per_server: 4,
                 drive_bytes: 1 << 30,
                 ..Spec::new(crate::product()?)

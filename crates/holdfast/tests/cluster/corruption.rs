@@ -1,8 +1,9 @@
 //! Corrupt data is repaired from a good copy, or reported; it is never returned. These tests
 //! scribble on drive files that were installed in the normal way, beneath the production path.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -21,6 +22,8 @@ use crate::support::{
 };
 
 const SIZE: usize = 16 * MIB;
+/// So much of a block tells it from the others.
+const HEAD: usize = 16;
 
 struct Scene {
     cluster: Cluster,
@@ -40,42 +43,82 @@ impl Scene {
         Ok(Self { cluster, disk, data })
     }
 
-    /// Flips a bit wherever a drive holds one of the volume's blocks at `offsets`.
-    fn corrupt(&self, drive: usize, offsets: &[usize]) -> Result<()> {
-        let found = self.corrupt_if_held(drive, offsets)?;
-        assert_eq!(found, offsets.len(), "drive {drive} lacks some of the blocks");
+    /// Each place where a drive holds one of the volume's blocks at `offsets`, with that offset.
+    fn find(&self, drive: &Path, offsets: &[usize]) -> Result<Vec<(u64, usize)>> {
+        let wanted: HashMap<_, _> =
+            offsets.iter().map(|&at| (&self.data[at..][..HEAD], at)).collect();
+        let (file, mut piece, mut found) = (File::open(drive)?, vec![0; MIB], Vec::new());
+        for start in (0..file.metadata()?.len()).step_by(MIB) {
+            file.read_exact_at(&mut piece, start)?;
+            for (place, block) in (start..).step_by(BLOCK).zip(piece.chunks(BLOCK)) {
+                let is_whole = |&&at: &&usize| block == &self.data[at..][..BLOCK];
+                found.extend(wanted.get(&block[..HEAD]).filter(is_whole).map(|&at| (place, at)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Flips a bit wherever each drive holds one of its blocks, and returns how many each held. The
+    /// servers are frozen for that instant, or one could repair a copy before the next is damaged.
+    fn corrupt_if_held(&self, blocks: &[(usize, Vec<usize>)]) -> Result<Vec<usize>> {
+        let (drives, mut servers) = (self.cluster.drive_paths()?, self.cluster.processes()?);
+        servers.retain(|it| it.role == Role::Server);
+        let mut targets = Vec::new();
+        for (drive, offsets) in blocks {
+            let file = File::options().write(true).open(&drives[*drive])?;
+            targets.push((file, self.find(&drives[*drive], offsets)?));
+        }
+        self.cluster.freeze_at_once(&servers)?;
+        for (file, found) in &targets {
+            for &(place, at) in found {
+                file.write_all_at(&[self.data[at + 77] ^ 1], place + 77)?;
+            }
+        }
+        self.cluster.thaw_at_once(&servers)?;
+        let count = |(file, found): &(File, Vec<(u64, usize)>)| {
+            file.sync_all()?;
+            Ok(found.iter().map(|it| it.1).collect::<HashSet<_>>().len())
+        };
+        targets.iter().map(count).collect()
+    }
+
+    /// The same, once each drive has all its blocks. One that was late for a write soon catches up.
+    fn corrupt_each(&self, blocks: &[(usize, Vec<usize>)]) -> Result<()> {
+        for (drive, offsets) in blocks {
+            eventually("a drive to have the blocks", || {
+                Ok((self.held(*drive, offsets)?.len() == offsets.len()).then_some(()))
+            })?;
+        }
+        let wanted: Vec<_> = blocks.iter().map(|it| it.1.len()).collect();
+        assert_eq!(self.corrupt_if_held(blocks)?, wanted, "a drive lacks some of the blocks");
         Ok(())
     }
 
-    /// Returns how many of the blocks the drive held.
-    fn corrupt_if_held(&self, drive: usize, offsets: &[usize]) -> Result<usize> {
-        let wanted: HashSet<_> = offsets.iter().map(|&at| &self.data[at..][..BLOCK]).collect();
-        let file =
-            File::options().read(true).write(true).open(&self.cluster.drive_paths()?[drive])?;
-        let (mut piece, mut found) = (vec![0; MIB], HashSet::new());
-        for start in (0..file.metadata()?.len()).step_by(MIB) {
-            file.read_exact_at(&mut piece, start)?;
-            for (at, block) in (start..).step_by(BLOCK).zip(piece.chunks(BLOCK)) {
-                if let Some(&original) = wanted.get(block) {
-                    file.write_all_at(&[block[77] ^ 1], at + 77)?;
-                    found.insert(original);
-                }
-            }
-        }
-        file.sync_all()?;
-        Ok(found.len())
+    fn corrupt(&self, drives: Range<usize>, offsets: &[usize]) -> Result<()> {
+        self.corrupt_each(&Vec::from_iter(drives.map(|drive| (drive, offsets.to_vec()))))
+    }
+
+    /// Corrupts a block on those of the drives that hold it, and returns how many do.
+    fn corrupt_on(&self, drives: impl Iterator<Item = usize>, offset: usize) -> Result<usize> {
+        let blocks = Vec::from_iter(drives.map(|drive| (drive, vec![offset])));
+        Ok(self.corrupt_if_held(&blocks)?.iter().sum())
+    }
+
+    /// Those of the blocks that the drive holds undamaged.
+    fn held(&self, drive: usize, offsets: &[usize]) -> Result<HashSet<usize>> {
+        let found = self.find(&self.cluster.drive_paths()?[drive], offsets)?;
+        Ok(found.into_iter().map(|it| it.1).collect())
     }
 
     fn holds(&self, drive: usize, offset: usize) -> Result<bool> {
-        let image = std::fs::read(&self.cluster.drive_paths()?[drive])?;
-        Ok(image.chunks(BLOCK).any(|block| block == &self.data[offset..][..BLOCK]))
+        Ok(!self.held(drive, &[offset])?.is_empty())
     }
 
-    /// Corrupts two copies of many blocks. Each drive keeps the last good copy of a third of them.
-    fn corrupt_two_copies(&self) -> Result<()> {
-        (0..3).try_for_each(|drive| {
-            self.corrupt(drive, &[spared_on((drive + 1) % 3), spared_on((drive + 2) % 3)].concat())
-        })
+    /// Corrupts two copies of many blocks. Each drive keeps the last good copy of a third of them,
+    /// which are those that are spared on the drive `shift` after it.
+    fn corrupt_two_copies(&self, shift: usize) -> Result<()> {
+        let others = |drive| [1, 2].map(|step| spared_on((drive + shift + step) % 3)).concat();
+        self.corrupt_each(&[0, 1, 2].map(|drive| (drive, others(drive))))
     }
 }
 
@@ -90,7 +133,7 @@ fn spared_on(drive: usize) -> Vec<usize> {
 #[test]
 fn a_read_is_repaired_from_the_last_good_copy() -> Result<()> {
     let mut scene = Scene::new()?;
-    scene.corrupt_two_copies()?;
+    scene.corrupt_two_copies(0)?;
     expect_at(&mut scene.disk, 0, &scene.data)?;
     eventually("the repairs to be counted", || {
         let repaired =
@@ -103,12 +146,10 @@ fn a_read_is_repaired_from_the_last_good_copy() -> Result<()> {
 #[test]
 fn a_scrub_repairs_what_nobody_reads() -> Result<()> {
     let mut scene = Scene::new()?;
-    scene.corrupt_two_copies()?;
+    scene.corrupt_two_copies(0)?;
     scene.cluster.run("scrub --wait")?;
     // This finds every copy whole again, and leaves only one that the scrub repaired.
-    for drive in 0..3 {
-        scene.corrupt(drive, &[spared_on(drive), spared_on((drive + 1) % 3)].concat())?;
-    }
+    scene.corrupt_two_copies(2)?;
     expect_at(&mut scene.disk, 0, &scene.data)?;
     scene.cluster.finish()
 }
@@ -121,7 +162,7 @@ fn the_background_scrub_needs_no_command() -> Result<()> {
     let server = Running::start(hurried.args(scene.cluster.process("server1")?.config))?;
     // Only now, or recovery might come across the damage first.
     scene.cluster.wait_healthy()?;
-    scene.corrupt(0, &spared_on(1))?;
+    scene.corrupt(0..1, &spared_on(1))?;
     eventually("the scrub to find and repair the damage", || {
         let drives = scene.cluster.status()?.drives;
         Ok(drives.iter().any(|it| it.counters.repaired_blocks >= 16).then_some(()))
@@ -140,7 +181,7 @@ fn with_no_good_copy_only_that_block_fails() -> Result<()> {
     scene.disk.flush()?;
     // A store that has been idle for a moment knows that this write was no torn tail.
     std::thread::sleep(std::time::Duration::from_secs(2));
-    (0..3).try_for_each(|drive| scene.corrupt(drive, &[LOST]))?;
+    scene.corrupt(0..3, &[LOST])?;
 
     let Scene { mut cluster, mut disk, mut data } = scene;
     for restarted in [false, true] {
@@ -214,7 +255,7 @@ fn a_scrub_finds_copies_that_hold_different_writes() -> Result<()> {
 fn a_lost_block_is_named_after_a_restart_without_being_read() -> Result<()> {
     let mut scene = Scene::new()?;
     std::thread::sleep(std::time::Duration::from_secs(2));
-    (0..3).try_for_each(|drive| scene.corrupt(drive, &[5 * MIB]))?;
+    scene.corrupt(0..3, &[5 * MIB])?;
     assert_eq!(shell::attempt(&mut scene.cluster.command("scrub --wait"))?.code, Some(1));
     scene.cluster.kill(&["server1", "server2", "server3"])?;
     scene.cluster.start(&scene.cluster.out_of_action())?;
@@ -229,7 +270,7 @@ fn a_lost_block_is_named_after_a_restart_without_being_read() -> Result<()> {
 fn damage_on_a_drive_in_maintenance_is_not_called_a_loss() -> Result<()> {
     let mut scene = Scene::new()?;
     scene.cluster.run("maintenance start --server server3")?;
-    scene.corrupt(2, &[5 * MIB])?;
+    scene.corrupt(2..3, &[5 * MIB])?;
     assert_eq!(shell::attempt(&mut scene.cluster.command("scrub --wait"))?.code, Some(1));
     let status = scene.cluster.status()?;
     assert!(status.lost_blocks.is_empty(), "{:?}", status.problems);
@@ -258,7 +299,7 @@ fn a_lost_block_of_a_parent_does_not_keep_a_flattening_from_ending() -> Result<(
     let mut scene = Scene::new()?;
     scene.cluster.run("snapshot create precious@gold")?;
     scene.cluster.run("volume clone precious@gold vm")?;
-    (0..3).try_for_each(|drive| scene.corrupt(drive, &[REWRITTEN, LOST]))?;
+    scene.corrupt(0..3, &[REWRITTEN, LOST])?;
     let mut vm = open(&scene.cluster, "vm")?;
     scene.data[REWRITTEN..][..BLOCK].fill(7);
     vm.write(REWRITTEN as u64, vec![7; BLOCK])?;
@@ -286,8 +327,7 @@ fn a_flattening_waits_for_the_drive_that_has_a_block_and_can_be_called_off() -> 
     }
     let name = format!("server{}", away + 1);
     scene.cluster.kill(&[&name])?;
-    let corrupted = (away + 1..4).map(|drive| scene.corrupt_if_held(drive, &[LOST]));
-    assert_eq!(corrupted.sum::<Result<usize>>()?, 2);
+    assert_eq!(scene.corrupt_on(away + 1..4, LOST)?, 2);
     std::thread::scope(|scope| {
         let mut flatten = scene.cluster.command("volume flatten vm");
         let waiting = scope.spawn(move || refused(&mut flatten, "called off"));
@@ -315,7 +355,7 @@ fn status_names_a_merge_that_waits_for_the_drive_that_has_a_block() -> Result<()
     scene.data = noise(2, SIZE);
     save(&mut scene.disk, &scene.data)?;
     scene.cluster.kill(&["server3"])?;
-    (0..2).try_for_each(|drive| scene.corrupt(drive, &[5 * MIB]))?;
+    scene.corrupt(0..2, &[5 * MIB])?;
     scene.cluster.run("snapshot delete precious@old")?;
     scene.await_problem(&["deleted snapshots has paused for volume precious", "is out"])?;
     scene.cluster.start(&["server3"])?;
@@ -338,9 +378,7 @@ fn status_names_a_merge_that_waits_at_a_damaged_block() -> Result<()> {
     while !scene.holds(away, LOST)? {
         away += 1;
     }
-    for drive in away + 1..4 {
-        scene.corrupt_if_held(drive, &[LOST])?;
-    }
+    scene.corrupt_on(away + 1..4, LOST)?;
     let name = format!("server{}", away + 1);
     scene.cluster.kill(&[&name])?;
     scene.cluster.run("snapshot delete precious@old")?;
@@ -360,7 +398,7 @@ fn old_copies_are_kept_until_they_have_been_asked_for_a_lost_block() -> Result<(
     std::thread::sleep(std::time::Duration::from_secs(2));
     let mut holders = Vec::new();
     for drive in 0..6 {
-        if holders.is_empty() && scene.corrupt_if_held(drive, &[LOST])? == 1
+        if holders.is_empty() && scene.corrupt_on(drive..drive + 1, LOST)? == 1
             || scene.holds(drive, LOST)?
         {
             holders.push(format!("server{}", drive + 1));
@@ -385,9 +423,7 @@ fn remove_the_last_good_copy(scene: &mut Scene) -> Result<(String, String)> {
     while !scene.holds(dark, LOST)? {
         dark += 1;
     }
-    for drive in (0..6).filter(|&drive| drive != dark) {
-        scene.corrupt_if_held(drive, &[LOST])?;
-    }
+    scene.corrupt_on((0..6).filter(|&drive| drive != dark), LOST)?;
     let name = format!("server{}", dark + 1);
     scene.cluster.kill(&[&name])?;
     let remove = format!("remove --server {name} --timeout 170s");
@@ -447,9 +483,7 @@ fn a_drive_that_was_let_go_while_dark_brings_back_a_block_that_was_lost_meanwhil
         let drives = scene.cluster.status()?.drives;
         Ok(drives.iter().all(|it| it.server != name || it.groups == 0).then_some(()))
     })?;
-    for drive in (0..6).filter(|&drive| drive != dark) {
-        scene.corrupt_if_held(drive, &[LOST])?;
-    }
+    scene.corrupt_on((0..6).filter(|&drive| drive != dark), LOST)?;
     scene.cluster.run("scrub")?;
     scene.await_problem(&["a drive that is away may have it"])?;
     scene.cluster.start(&[&name])?;
@@ -478,9 +512,7 @@ fn a_merge_waits_for_a_drive_that_was_let_go_and_may_have_a_lost_block() -> Resu
         let drives = scene.cluster.status()?.drives;
         Ok(drives.iter().all(|it| it.server != name || it.groups == 0).then_some(()))
     })?;
-    for drive in (0..6).filter(|&drive| drive != dark) {
-        scene.corrupt_if_held(drive, &[LOST])?;
-    }
+    scene.corrupt_on((0..6).filter(|&drive| drive != dark), LOST)?;
     scene.cluster.run("snapshot delete precious@old")?;
     scene.await_problem(&["a drive that is away may have it"])?;
     eventually("the merge to pause or to end", || {
@@ -520,7 +552,7 @@ fn a_drive_whose_newer_writes_are_given_up_first_brings_back_a_lost_block() -> R
     scene.cluster.kill(&servers)?;
     crate::gone_back::lose_the_marks(&mut scene.cluster)?;
     scene.cluster.roll_back_drive(&drives[0])?;
-    scene.corrupt(0, &[LOST])?;
+    scene.corrupt(0..1, &[LOST])?;
     scene.cluster.save_drive(&drives[2])?;
     drives[1..].iter().try_for_each(|drive| scene.cluster.wipe_drive(drive))?;
     scene.cluster.start(&servers)?;
@@ -554,24 +586,42 @@ fn a_witness_repairs_its_blocks_and_reports_none_as_lost() -> Result<()> {
     let mut cluster = Cluster::up(Spec { servers_per_rack: 2, ..files() })?;
     cluster.kill(&cluster.names(|it| it.role == Role::Server && it.is_in_rack(1))?)?;
     let scene = Scene::on(cluster)?;
-    let corrupted = (0..6).map(|drive| scene.corrupt_if_held(drive, &spared_on(drive)));
-    let corrupted = corrupted.sum::<Result<usize>>()?;
-    assert_eq!(corrupted, 3 * SIZE / MIB);
+    // A witness that is replaced keeps its blocks for a while, and nobody repairs those.
+    let offsets: Vec<_> = (0..6).flat_map(spared_on).collect();
+    let await_three_sound_drives = || {
+        let lost = eventually("three drives to have each object undamaged", || {
+            let held = (0..6).map(|it| scene.held(it, &offsets)).collect::<Result<Vec<_>>>()?;
+            let is_on_three = |object| {
+                let blocks = || offsets.iter().filter(move |&at| at / MIB == object);
+                held.iter().filter(|it| blocks().all(|at| it.contains(at))).count() >= 3
+            };
+            let (is_sound, lost) =
+                ((0..SIZE / MIB).all(is_on_three), scene.cluster.status()?.lost_blocks.len());
+            Ok((is_sound || lost > 0).then_some(lost))
+        })?;
+        assert_eq!(lost, 0, "blocks that two copies have are reported as lost");
+        anyhow::Ok(())
+    };
+    await_three_sound_drives()?;
+    let blocks = Vec::from_iter((0..6).map(|drive| (drive, spared_on(drive))));
+    assert!(scene.corrupt_if_held(&blocks)?.iter().sum::<usize>() >= 3 * SIZE / MIB);
     scene.cluster.run("scrub")?;
-    let lost = eventually("the repairs", || {
-        let status = scene.cluster.status()?;
-        let repaired: u64 = status.drives.iter().map(|it| it.counters.repaired_blocks).sum();
-        let is_over = repaired >= corrupted as u64 || !status.lost_blocks.is_empty();
-        Ok(is_over.then_some(status.lost_blocks.len()))
+    await_three_sound_drives()?;
+    // A loss would be in the report that ends a drive's scrub.
+    eventually("the drives to report on their scrubs", || {
+        let status = json(&scene.cluster, "status")?;
+        let drives = status["drives"].as_array().into_iter().flatten();
+        let mut running = drives.filter(|it| it["condition"] == "up");
+        Ok(running.all(|it| it["scrubbed_round"] == status["scrub_round"]).then_some(()))
     })?;
-    assert_eq!(lost, 0, "blocks that two copies have are reported as lost");
+    await_three_sound_drives()?;
     scene.cluster.finish()
 }
 
 #[test]
 fn backups_go_on_once_a_lost_block_is_rewritten() -> Result<()> {
     let (scene, lost) = (Scene::new()?, 6 * MIB);
-    (0..3).try_for_each(|drive| scene.corrupt(drive, &[lost]))?;
+    scene.corrupt(0..3, &[lost])?;
     let Scene { cluster, mut disk, data } = scene;
     let place = format!("--to {}/backups", cluster.dir().display());
     let create = format!("backup create precious {place}");
@@ -609,7 +659,7 @@ fn a_flattening_waits_for_an_absent_copy_that_has_no_witness() -> Result<()> {
     })?;
     // Time for a flattening that has not really paused to copy something.
     std::thread::sleep(std::time::Duration::from_secs(2));
-    (0..2).try_for_each(|drive| scene.corrupt(drive, &spared_on(2)))?;
+    scene.corrupt(0..2, &spared_on(2))?;
     scene.cluster.start(&["server3"])?;
     eventually("the flattening to end", || Ok(is_flat(&scene.cluster)?.then_some(())))?;
     scene.cluster.wait_healthy()?;
@@ -622,7 +672,7 @@ fn a_lost_block_beneath_a_deleted_snapshot_is_forgotten_once_it_is_rewritten() -
     let mut scene = Scene::new()?;
     scene.cluster.run("snapshot create precious@once")?;
     scene.cluster.run("snapshot delete precious@once")?;
-    (0..3).try_for_each(|drive| scene.corrupt(drive, &[0]))?;
+    scene.corrupt(0..3, &[0])?;
     refused(&mut scene.cluster.command("scrub --wait"), "cannot be read")?;
     save(&mut scene.disk, &scene.data[..BLOCK])?;
     eventually("the alarm to end", || {

@@ -1,10 +1,11 @@
 //! When a flush may succeed, and what it may cost.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::mpsc;
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use holdfast_campaign::{Cluster, Drives, PATIENCE, Spec, eventually};
 use holdfast_drive::sim;
 use holdfast_nbd::client::Uri;
@@ -49,23 +50,36 @@ fn nothing_succeeds_with_two_of_three_copies_frozen() -> Result<()> {
     two_of_three(|cluster, pair| cluster.freeze(pair))
 }
 
-/// Whether a flush on a new connection succeeds within three seconds of `strike`.
-fn flush_succeeds_after(uri: &Uri, strike: impl FnOnce() -> Result<()>) -> Result<bool> {
+/// Commits on a new connection, strikes, and sends up to two flushes, one after the other. For each
+/// that succeeds within three seconds, gives how long after the strike it was sent.
+fn flushes_that_succeed(uri: &Uri, strike: impl FnOnce() -> Result<()>) -> Result<Vec<Duration>> {
     let mut disk = connect(uri)?;
     (0..100).try_for_each(|_| save(&mut disk, &noise(1, BLOCK)))?;
     strike()?;
-    let flush = spawn(move || disk.flush().is_ok());
+    let (struck, (successes, seen)) = (Instant::now(), mpsc::channel());
+    spawn(move || {
+        (0..2).try_for_each(|_| {
+            let delay = struck.elapsed();
+            disk.flush().ok().and_then(|()| successes.send(delay).ok())
+        })
+    });
     sleep(Duration::from_secs(3));
-    Ok(flush.is_finished() && flush.join().is_ok_and(|succeeded| succeeded))
+    Ok(seen.try_iter().collect())
 }
 
+/// The copies may have been heard between the last commit's answer and their end, and that word is
+/// fresh for 2 ms. But it answers only one flush, however soon the next follows.
 #[test]
 fn the_first_flush_after_two_copies_freeze_waits() -> Result<()> {
     let cluster = Cluster::up(spec())?;
     let uri = cluster.volume("disk", "--size 16M")?;
     for pair in [["server1", "server2"], ["server2", "server3"], ["server3", "server1"]] {
         let pair = [cluster.process(pair[0])?, cluster.process(pair[1])?];
-        assert!(!flush_succeeds_after(&uri, || cluster.freeze_at_once(&pair))?);
+        match flushes_that_succeed(&uri, || cluster.freeze_at_once(&pair))?[..] {
+            [] => {}
+            [delay] if delay <= Duration::from_millis(2) => {}
+            ref delays => bail!("flushes succeeded that were sent {delays:?} after the freeze"),
+        }
         cluster.thaw_at_once(&pair)?;
         cluster.wait_healthy()?;
     }
@@ -77,13 +91,14 @@ fn a_flush_waits_once_idle_drives_have_hung_for_a_second() -> Result<()> {
     let cluster = Cluster::up(spec())?;
     let (uri, drives) = (cluster.volume("disk", "--size 16M")?, cluster.drive_paths()?);
     let set_all = |faults| drives.iter().try_for_each(|drive| sim::set_faults(drive, faults));
-    assert!(!flush_succeeds_after(&uri, || {
+    let successes = flushes_that_succeed(&uri, || {
         // By then the last writes have settled, so nothing else asks anything of the drives.
         sleep(Duration::from_secs(2));
         set_all(sim::Faults::hung())?;
         sleep(Duration::from_secs(1));
         Ok(())
-    })?);
+    })?;
+    assert!(successes.is_empty(), "flushes succeeded after {successes:?}");
     set_all(sim::Faults::default())?;
     cluster.wait_healthy()?;
     connect(&uri)?.flush()?;

@@ -54,7 +54,7 @@ fn in_the_foreground_it_stops_on_a_signal() -> Result<()> {
 fn an_outdated_etcd_member_does_not_vote() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let data = cluster.process("etcd2")?.data_dir.unwrap();
-    let old = cluster.dir().join("old");
+    let old = cluster.etcd_dir().with_file_name("old");
     cluster.kill(&["etcd2"])?;
     shell::run(std::process::Command::new("cp").arg("-a").args([&data, &old]))?;
     cluster.start(&["etcd2"])?;
@@ -88,5 +88,37 @@ fn a_drive_that_cannot_be_opened_spares_its_neighbour() -> Result<()> {
         Ok((up == 5 && json.contains("neither a block device nor a file")).then_some(()))
     })?;
     save(&mut connect(&uri)?, &data)?;
+    cluster.finish()
+}
+
+/// Every flush of etcd's takes 400 ms, which is longer than its usual elections.
+#[test]
+fn it_starts_on_a_slow_disk_and_says_so() -> Result<()> {
+    const SLOW_ETCD: &str = r#"mkdir "$1/slow" && cd "$1/slow"
+        printf '#!/bin/sh\nexec strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync,fdatasync \
+            -e inject=fsync,fdatasync:delay_exit=400ms %s "$@"\n' "$(command -v etcd)" >etcd
+        chmod +x etcd
+        printf %s "$PWD:$PATH""#;
+    let cluster = Cluster::unmade(spec())?;
+    let path = shell::script(SLOW_ETCD, [cluster.dir()])?;
+    let mut up = cluster.command("local up --detach --drives-per-server 1 --drive-size 256M --dir");
+    let shell::Finished { code, stderr, .. } =
+        shell::attempt(up.arg(cluster.dir()).env("PATH", path))?;
+    assert_eq!(code, Some(0), "{stderr}");
+    assert!(stderr.contains("/etcd is slow: etcd takes"), "{stderr}");
+
+    let (mut disk, data) = (connect(&cluster.volume("disk", "--size 4M")?)?, noise(1, MIB));
+    save(&mut disk, &data)?;
+    expect_at(&mut disk, 0, &data)?;
+
+    let timeout = || -> Result<String> {
+        let pid = cluster.process("etcd1")?.pid.unwrap();
+        let line = fs::read_to_string(format!("/proc/{pid}/cmdline"))?;
+        Ok(line.split('\0').find_map(|it| it.strip_prefix("--election-timeout=")).unwrap().into())
+    };
+    assert!(timeout()?.parse::<u32>()? >= 2000);
+    cluster.run("local down")?;
+    cluster.run("local start")?;
+    assert_eq!(timeout()?, "150");
     cluster.finish()
 }

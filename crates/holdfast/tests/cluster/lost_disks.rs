@@ -245,7 +245,7 @@ fn a_map_that_goes_backwards_gives_no_wrong_answer() -> Result<()> {
     save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
     let etcd = cluster.having(Role::Etcd)?;
     cluster.kill(&etcd)?;
-    shell::script(r#"cp -a --sparse=always "$1/etcd" "$1/backup""#, [cluster.dir()])?;
+    shell::script(r#"cp -a --sparse=always "$1" "$1.old""#, [cluster.etcd_dir()])?;
     cluster.start(&etcd)?;
     cluster.wait_healthy()?;
 
@@ -255,7 +255,7 @@ fn a_map_that_goes_backwards_gives_no_wrong_answer() -> Result<()> {
     let newest = noise(2, 16 * MIB);
     save(&mut connect(&uri)?, &newest)?;
     cluster.cut_everything(1)?;
-    shell::script(r#"rm -r "$1/etcd"; mv "$1/backup" "$1/etcd""#, [cluster.dir()])?;
+    shell::script(r#"rm -r "$1"; mv "$1.old" "$1""#, [cluster.etcd_dir()])?;
     cluster.start(&cluster.out_of_action())?;
 
     // If the managers notice first, the gateway is never even given the volume.

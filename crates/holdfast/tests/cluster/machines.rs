@@ -115,7 +115,7 @@ fn a_site_is_renumbered_with_its_etcd_and_then_without() -> Result<()> {
         cluster.cut_everything(1)?;
         renumber(&cluster, network)?;
         if loses_etcd {
-            fs::remove_dir_all(cluster.dir().join("etcd"))?;
+            cluster.wipe_all_of_etcd()?;
         }
         cluster.start(&cluster.names(|it| it.name != "server3")?)?;
         if loses_etcd {

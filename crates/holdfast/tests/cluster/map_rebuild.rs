@@ -20,7 +20,7 @@ const SIZE: usize = 4 * MIB;
 pub fn destroy_etcd(cluster: &mut Cluster) -> Result<Vec<String>> {
     let members = cluster.having(Role::Etcd)?;
     cluster.kill(&members)?;
-    fs::remove_dir_all(cluster.dir().join("etcd"))?;
+    cluster.wipe_all_of_etcd()?;
     Ok(members)
 }
 
@@ -228,7 +228,7 @@ fn expect_the_present_back(cluster: &mut Cluster, absent: &[&str], data: &[u8]) 
 #[test]
 fn an_old_copy_of_etcds_data_is_refused_and_then_rebuilt() -> Result<()> {
     let mut cluster = with_an_older_past()?;
-    let [current, old] = ["etcd", "old-etcd"].map(|it| cluster.dir().join(it));
+    let [current, old] = ["etcd", "old-etcd"].map(|it| cluster.etcd_dir().with_file_name(it));
     let members = cluster.having(Role::Etcd)?;
     cluster.kill(&members)?;
     shell::run(Command::new("cp").arg("-a").args([&current, &old]))?;

@@ -105,7 +105,8 @@ fn a_member_that_was_behind_is_refused_as_a_new_cluster() -> Result<()> {
 #[test]
 fn an_old_copy_is_refused_whether_or_not_the_servers_restart() -> Result<()> {
     let mut cluster = cluster_with_a_volume()?;
-    let [data, old, aside] = ["etcd", "old-etcd", "aside"].map(|it| cluster.dir().join(it));
+    let [data, old, aside] =
+        ["etcd", "old-etcd", "aside"].map(|it| cluster.etcd_dir().with_file_name(it));
     let exchange = || {
         fs::rename(&data, &aside)?;
         fs::rename(&old, &data)?;

@@ -124,6 +124,7 @@ fn a_small_fleet_keeps_its_samples() -> Result<()> {
         callers: 8,
         rack_failures: 0,
         servers_patience,
+        fullest_used_limit: 1.1,
     };
     let report = fleet::run(&plan)?;
     ensure!(report.groups == 12 && report.fullest_used.is_some_and(|it| it < 1.1));

@@ -17,12 +17,9 @@ use anyhow::{Context, Result, ensure};
 use crate::process::{Process, wait_until};
 use crate::{LocalCluster, Member, Role, write_durably};
 
-/// An election has to fit inside a guest's stall. Managers compact etcd's history, so its own
-/// compaction is only a backstop. It keeps its log, in memory too, until its next snapshot. The
-/// package's unit repeats these.
-const TUNING: [&str; 9] = [
-    "--heartbeat-interval=20",
-    "--election-timeout=150",
+/// Managers compact etcd's history, so its own compaction is only a backstop. It keeps its log, in
+/// memory too, until its next snapshot. The package's unit repeats these.
+const TUNING: [&str; 7] = [
     "--pre-vote=true",
     "--auto-compaction-mode=revision",
     "--auto-compaction-retention=100000",
@@ -83,6 +80,7 @@ impl LocalCluster {
         let everyone: Vec<_> = everyone.map(|m| format!("{}={}", m.name(), peer_url(m))).collect();
         let state = if self.rejoin_mark(member).exists() { "existing" } else { "new" };
         let mut etcd = self.command(member, "etcd".as_ref());
+        etcd.current_dir(self.dir.join("run")).args(self.election_flags(member));
         etcd.args(TUNING).arg("--data-dir").arg(self.data_dir(member)).args([
             format!("--name={}", member.name()),
             format!("--listen-client-urls={}", client_url(member)),

@@ -3,6 +3,7 @@
 //! Invariant: there is no supervisor. All that is known about a cluster is in its directory, so any
 //! later command can pick it up, and nothing restarts by itself.
 
+mod elections;
 mod etcd;
 mod growth;
 mod layout;

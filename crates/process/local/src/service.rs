@@ -13,13 +13,22 @@ use crate::LocalCluster;
 /// A cluster with a bad drive or a long catch-up serves too, and must not be kept waiting.
 const HEALTH_LIMIT: Duration = Duration::from_secs(20);
 const SERVICE_LIMIT: Duration = Duration::from_secs(120);
+const DISK_EVERY: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(50);
 
 impl LocalCluster {
     pub fn await_service(&self) -> Result<()> {
-        let (client, began) = (Client::new(&self.file), Instant::now());
+        let (client, mut began) = (Client::new(&self.file), Instant::now());
+        let mut disk_seen = began;
         loop {
             let status = client.status(true);
+            if status.as_ref().is_ok_and(|it| self.serves(it)) || disk_seen.elapsed() > DISK_EVERY {
+                disk_seen = Instant::now();
+                if self.fit_elections_to_disk()? {
+                    began = Instant::now();
+                    continue;
+                }
+            }
             self.layout.members.iter().try_for_each(|member| self.check_running(member))?;
             let complaint = match status {
                 Ok(status) if self.serves(&status) && self.is_whole(&status) => return Ok(()),

@@ -12,6 +12,7 @@ use holdfast_drive::sim::{self, CutReport};
 use holdfast_runtime::gateway::{forget_guests, is_memory_in_use};
 use rustix::process::Signal;
 
+use crate::elections::TIMEOUT_FILE;
 use crate::process::{Process, wait_until};
 use crate::{DOWN_MARK, DriveKind, LocalCluster, Member, Role};
 
@@ -50,6 +51,7 @@ impl LocalCluster {
         self.terminate(&gateways)?;
         self.halt(&rest)?;
         fs::write(self.dir.join(DOWN_MARK), "")?;
+        fs::remove_file(self.dir.join(TIMEOUT_FILE)).ok();
 
         let (kept, unneeded): (Vec<_>, _) =
             gateways.into_iter().partition(|it| !discard && is_needed(&self.retain_dir(it)));

@@ -189,6 +189,12 @@ impl Cluster {
         Ok(fs::remove_dir_all(data_dir.context("only etcd has a data folder")?)?)
     }
 
+    /// Deletes the data of all etcd's members, which must be stopped, and every sign that they ran.
+    pub fn wipe_all_of_etcd(&self) -> Result<()> {
+        fs::remove_dir_all(self.etcd_dir())?;
+        Ok(fs::create_dir(self.etcd_dir())?)
+    }
+
     /// The file that holds what a drive keeps through a power cut.
     pub fn medium(&self, drive: &Path) -> PathBuf {
         if self.spec.drives == Drives::Cached { Cache::image(drive) } else { drive.into() }
@@ -215,6 +221,8 @@ impl Cluster {
     /// Signals them all, then waits until each of their threads is in one of `states`.
     fn signal(&self, processes: &[Process], signal: Signal, states: &str) -> Result<()> {
         let pids = || processes.iter().filter_map(|process| process.pid);
+        let mut paused = self.paused.hold();
+        paused.take_if(|it| signal == Signal::STOP && pids().any(|pid| pid == *it));
         for pid in pids().filter_map(Pid::from_raw) {
             kill_process(pid, signal)?;
         }

@@ -9,6 +9,7 @@ mod evidence;
 mod faults;
 mod listing;
 mod network;
+mod pauses;
 mod unpack;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,11 +25,22 @@ pub use self::cache::Cache;
 pub use self::listing::{DriveStatus, Problem, Process, Role, Status};
 use self::network::Network;
 pub use self::network::Site;
+use self::pauses::{Paused, Pauses};
 use crate::shell::{self, Cleanup};
 use crate::{PATIENCE, eventually};
 
+/// After a failure, etcd's data is moved out of memory, to be kept with the rest.
 const TEAR_DOWN: &str = r#""$1" local down --dir "$2" --discard-retained
-    [ ! -e "$2/passed" ] || rm -r "$2""#;
+    if [ -e "$2/passed" ]; then rm -r "$2"
+    elif [ -L "$2/etcd" ]; then rm "$2/etcd" && cp -a --sparse=always "$3/etcd" "$2"; fi
+    rm -rf "$3""#;
+const MOVE_ETCD: &str =
+    r#"mkdir -p "$1/etcd"; mkdir -m 700 "$2"; mv "$1/etcd" "$2"; ln -s "$2/etcd" "$1/etcd""#;
+
+/// The cluster's own folder in memory.
+fn memory_for(dir: &Path) -> PathBuf {
+    Path::new("/dev/shm").join(dir.file_name().unwrap_or_default()).with_extension("etcd")
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Drives {
@@ -58,6 +70,9 @@ pub struct Spec {
     // default is recorded, but it logs every change of every drive's activity. Turn it on for a
     // disaster that needs such a state. No journal entry covers it; see testing/README.md.
     pub logs_activity: bool,
+    /// Keeps etcd clear of a disk that other work may be flooding. No fault here takes away the
+    /// kernel's cache, so only a measurement of etcd can tell the difference.
+    pub etcd_in_memory: bool,
     /// Further arguments for `holdfast local up`.
     pub options: Vec<String>,
 }
@@ -74,6 +89,7 @@ impl Spec {
             drives: Drives::Sim,
             namespaces: false,
             logs_activity: false,
+            etcd_in_memory: true,
             options: Vec::new(),
         }
     }
@@ -85,7 +101,9 @@ pub struct Cluster {
     /// The processes that were ended on purpose. Any other that is not running has crashed.
     stopped: BTreeSet<String>,
     frozen: BTreeSet<String>,
+    paused: Paused,
     // These are dropped in this order.
+    pauses: Option<Pauses>,
     _down: Cleanup,
     /// Removes the shared memory of a cluster that was unpacked.
     memory: Option<Cleanup>,
@@ -110,7 +128,9 @@ impl Cluster {
         let dir = std::path::absolute(dir)?;
         eprintln!("cluster in {} (kept if the run fails)", dir.display());
         Ok(Self {
-            _down: Cleanup::new(TEAR_DOWN, [&spec.program, &dir])?,
+            paused: Paused::default(),
+            pauses: None,
+            _down: Cleanup::new(TEAR_DOWN, [&spec.program, &dir, &memory_for(&dir)])?,
             memory: None,
             turn: None,
             network: spec.namespaces.then(|| Network::create(spec.racks)).transpose()?,
@@ -122,8 +142,25 @@ impl Cluster {
         })
     }
 
-    pub fn up(spec: Spec) -> Result<Self> {
+    /// Before anything runs.
+    fn prepare(&mut self) -> Result<()> {
+        if self.spec.etcd_in_memory {
+            shell::script(MOVE_ETCD, [&self.dir, &memory_for(&self.dir)])?;
+        }
+        fs::create_dir_all(self.dir.join("logs"))?;
+        self.pauses = Pauses::start_if_asked(&self.dir, self.paused.clone())?;
+        Ok(())
+    }
+
+    /// One that has yet to be made, by `holdfast local up --dir`.
+    pub fn unmade(spec: Spec) -> Result<Self> {
         let mut cluster = Self::in_new_folder(spec)?;
+        cluster.prepare()?;
+        Ok(cluster)
+    }
+
+    pub fn up(spec: Spec) -> Result<Self> {
+        let mut cluster = Self::unmade(spec)?;
         cluster.run_local_up()?;
         if cluster.spec.drives == Drives::Cached {
             let servers = cluster.having(Role::Server)?;
@@ -163,6 +200,14 @@ impl Cluster {
 
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// The folder with every member's data. The cluster's own `etcd` may be only a link to it, so
+    /// copy this one, and keep the copy beside it.
+    pub fn etcd_dir(&self) -> PathBuf {
+        let parent =
+            if self.spec.etcd_in_memory { memory_for(&self.dir) } else { self.dir.clone() };
+        parent.join("etcd")
     }
 
     /// `holdfast` with these space-separated arguments, aimed at this cluster.
@@ -274,6 +319,7 @@ impl Cluster {
 
     /// Ends a run that went well, and removes the cluster's folder.
     pub fn finish(mut self) -> Result<()> {
+        self.pauses = None;
         self.check_for_crashes()?;
         self.kill(&self.having(Role::Server)?)?;
         self.caches.clear();

@@ -39,6 +39,7 @@ impl Cluster {
         }
         cluster.move_to_free_ports()?;
         cluster.restore_etcd()?;
+        cluster.prepare()?;
         for Process { name, log, .. } in cluster.processes()? {
             fs::write(log, "")?;
             cluster.stopped.insert(name);

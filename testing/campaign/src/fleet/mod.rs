@@ -31,6 +31,9 @@ pub struct Plan {
     pub rack_failures: usize,
     /// How long servers that have just started wait for silent copies, instead of dropping them.
     pub servers_patience: Duration,
+    /// What [`Report::fullest_used`] must come down to. A server that was late for a moment leaves
+    /// extra blocks on its witnesses, and the cluster is healthy before those are erased.
+    pub fullest_used_limit: f64,
 }
 
 #[derive(Default, Serialize)]
@@ -82,7 +85,12 @@ pub fn run(plan: &Plan) -> Result<Report> {
     for _ in 0..STATUS_TRIES {
         report.status_ms.push(timed(|| cluster.run("status").map(drop))?.as_millis());
     }
-    let status = client.wait_healthy(PATIENCE, |_| {})?;
+    let status = eventually("the drives to be evenly used", || {
+        let status = client.wait_healthy(PATIENCE, |_| {})?;
+        let used = fullest(&status, |drive| drive.used_bytes);
+        ensure!(used < plan.fullest_used_limit, "the fullest drive has {used:.3} of the mean");
+        Ok(Some(status))
+    })?;
     (report.drives, report.groups) = (status.drives.len(), status.groups.total);
     report.fullest_provisioned = fullest(&status, |drive| drive.provisioned_bytes);
     report.fullest_used =
@@ -146,7 +154,7 @@ fn rebuild_map(cluster: &mut Cluster, client: &Client, report: &mut Report) -> R
     let (before, members) = (identities()?, cluster.having(Role::Etcd)?);
     let victims = [members, cluster.having(Role::Manager)?].concat();
     cluster.kill(&victims)?;
-    std::fs::remove_dir_all(cluster.dir().join("etcd"))?;
+    cluster.wipe_all_of_etcd()?;
     let began = Instant::now();
     cluster.start(&victims)?;
     cluster.run("map rebuild --yes")?;

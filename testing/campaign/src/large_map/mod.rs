@@ -182,7 +182,7 @@ fn measure_sizes(cluster: &Cluster, client: &Client, report: &mut Report) -> Res
         let peak = match process.role {
             Role::Manager => &mut report.manager_peak_bytes,
             Role::Etcd => {
-                let folder = folder_bytes(&cluster.dir().join("etcd").join(&process.name))?;
+                let folder = folder_bytes(&cluster.etcd_dir().join(&process.name))?;
                 report.etcd_folder_bytes = report.etcd_folder_bytes.max(folder);
                 &mut report.etcd_peak_bytes
             }

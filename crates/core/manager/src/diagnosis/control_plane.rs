@@ -24,7 +24,9 @@ pub fn why_not_current(view: View, loaded_bytes: Option<usize>) -> Problem {
     } else {
         (
             "etcd does not answer. Attached volumes keep working until a copy fails.".to_owned(),
-            "Start etcd: most of its members must run and reach each other.",
+            "Most of its members must run and reach each other. If they do, etcd's disk may be too \
+             slow for it to elect a leader: two flushes must fit in its election timeout. Move it to a \
+             faster disk, or raise ETCD_ELECTION_TIMEOUT on every member.",
         )
     };
     Problem { severity: Severity::Critical, what, remedy: remedy.to_owned() }

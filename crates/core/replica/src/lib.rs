@@ -4,9 +4,11 @@
 //!
 //! The folders nest as the things do. A [`Shard`] is one thread's share of a server and has a few
 //! drives; a drive has a copy of each of its groups; every copy is a member, and one is also the
-//! primary. `context` holds what all of them share, and depends on none of them.
+//! primary. `commit` is the path of a plain write through those two, and knows nothing of the rest.
+//! `context` holds what all of them share, and depends on none of them.
 
 mod catalog;
+mod commit;
 mod config;
 mod context;
 mod copy;

@@ -12,7 +12,8 @@ use holdfast_block::{Block, BlockSet, Content, DriveId, ObjectKey, Time, Version
 use holdfast_store::Change;
 use holdfast_wire::peer::{Pulled, Query, SourceKind};
 
-use super::pull::{Asking, Position};
+use super::pull::Asking;
+use crate::commit::Position;
 use crate::context::{Context, Purpose};
 use crate::copy::{metadata, saved_fences};
 
@@ -193,6 +194,10 @@ impl Disagreements {
         {
             self.objects.insert(object, rest);
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.objects.is_empty()
     }
 
     /// Each with its number in its volume.

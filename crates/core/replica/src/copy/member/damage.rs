@@ -174,6 +174,11 @@ impl Damage {
         !self.lost.is_empty() || self.overflow.is_some()
     }
 
+    /// Whether it lists any block that a write would make good.
+    pub fn watches_writes(&self) -> bool {
+        !(self.lost.is_empty() && self.unreadable.is_empty() && self.disagreements.is_empty())
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.has_suspects() && !self.has_lost_blocks() && self.forgotten.is_none()
     }

@@ -9,8 +9,8 @@ use holdfast_block::{Block, BlockSet, Content, Extent, OBJECT_BLOCKS, Payload};
 use holdfast_wire::catalog::{Entry, Fragment, Saved, Subject};
 use holdfast_wire::peer::{Operation, Room};
 
-use super::sequencer::{Origin, Sequencer};
 use crate::catalog::{self, Packing};
+use crate::commit::{Origin, Sequencer};
 use crate::context::{Context, Purpose, lost_among};
 use crate::copy::member::Damage;
 use crate::copy::saved_fences;
@@ -83,7 +83,7 @@ impl Cataloguer {
                 }
                 Step::Idle => self.begin_batch(cx, sequencer),
                 Step::Writing if !self.packing.is_dirty() => {
-                    Step::Flushing { until_durable: sequencer.last }
+                    Step::Flushing { until_durable: sequencer.last() }
                 }
                 Step::Writing if sequencer.make_room(cx, 1) => self.write_next(cx, sequencer),
                 Step::Flushing { until_durable } if is_durable(sequencer, until_durable) => {
@@ -177,5 +177,8 @@ impl Cataloguer {
 }
 
 fn is_durable(sequencer: &Sequencer, sequence: u64) -> bool {
-    sequence <= sequencer.durable
+    sequence <= sequencer.durable()
 }
+
+#[cfg(test)]
+mod tests;

@@ -21,7 +21,8 @@ use holdfast_wire::stream::{MAX_WRITE_BLOCKS, Read};
 use self::pass::Pass;
 use self::read_ahead::ReadAhead;
 use super::fences::Fences;
-use super::sequencer::{Origin, Sequencer};
+use super::space;
+use crate::commit::{Origin, Sequencer};
 use crate::context::{Context, Found, Purpose, Rare, Slot, Tier, Work, before_volume, lost_among};
 use crate::copy::member::Damage;
 
@@ -140,7 +141,7 @@ impl LayerMerger {
             }
             self.settle(cx, sequencer);
             // Then an object is moved all at once, and gives its room back before the next takes any.
-            let is_short = sequencer.allowance(Tier::Upkeep).is_some();
+            let is_short = space::allowance(sequencer, Tier::Upkeep).is_some();
             self.step = match &mut self.step {
                 Step::Next | Step::Copying(_) if is_short && !self.moved.is_empty() => {
                     return false;
@@ -155,10 +156,10 @@ impl LayerMerger {
                 }
                 Step::Ending => return fences.is_durable(sequencer, volume),
                 Step::Beginning if fences.is_durable(sequencer, volume) => Step::Next,
-                Step::Pausing { until_durable } if *until_durable <= sequencer.durable => {
+                Step::Pausing { until_durable } if *until_durable <= sequencer.durable() => {
                     Step::Next
                 }
-                Step::Draining { until_durable } if *until_durable <= sequencer.durable => {
+                Step::Draining { until_durable } if *until_durable <= sequencer.durable() => {
                     Step::Ending
                 }
                 Step::Next => match self.next(cx, sequencer, is_short) {
@@ -191,11 +192,11 @@ impl LayerMerger {
                     Step::AwaitingReads(*unreadable)
                 }
                 Step::Copying(blocks) if blocks.is_empty() && is_short => {
-                    Step::Pruning { after: sequencer.last }
+                    Step::Pruning { after: sequencer.last() }
                 }
                 Step::Copying(blocks) if blocks.is_empty() => {
                     let object = self.leave_object();
-                    self.moved.push_back((sequencer.last, object));
+                    self.moved.push_back((sequencer.last(), object));
                     Step::Next
                 }
                 Step::Copying(_) if self.ahead.is_reading() => return false,
@@ -226,10 +227,10 @@ impl LayerMerger {
                     if matches!(self.merge, LayerMerge::DropCopies(_))
                         && fence.least_shape > self.layer_task.ended.least_shape =>
                 {
-                    Step::Draining { until_durable: sequencer.last }
+                    Step::Draining { until_durable: sequencer.last() }
                 }
                 Step::Pruning { after }
-                    if *after <= sequencer.durable
+                    if *after <= sequencer.durable()
                         && cx.has_turn(Work::Merge)
                         && sequencer.make_room(cx, 0) =>
                 {
@@ -245,11 +246,11 @@ impl LayerMerger {
 
     /// Does what waited for operations to be durable.
     fn settle(&mut self, cx: &mut Context, sequencer: &mut Sequencer) {
-        while let Some((_, turn)) = self.turns.pop_front_if(|it| it.0 <= sequencer.durable) {
+        while let Some((_, turn)) = self.turns.pop_front_if(|it| it.0 <= sequencer.durable()) {
             cx.local.pace.finish(cx.shared.now, Work::Merge, turn);
         }
         while let Some(&(last, object)) = self.moved.front()
-            && last <= sequencer.durable
+            && last <= sequencer.durable()
             && sequencer.make_room(cx, 0)
         {
             self.moved.pop_front();
@@ -260,7 +261,7 @@ impl LayerMerger {
     /// Takes a turn for the operation that has just been numbered.
     fn charge(&mut self, cx: &mut Context, sequencer: &Sequencer, blocks: u32) {
         let turn = cx.local.pace.take(cx.shared.now, Work::Merge, blocks);
-        self.turns.push_back((sequencer.last, turn));
+        self.turns.push_back((sequencer.last(), turn));
     }
 
     fn leave_object(&mut self) -> ObjectKey {
@@ -306,10 +307,10 @@ impl LayerMerger {
             return None;
         }
         let Some(layer) = self.pass.next_layer else {
-            return Some(Step::Draining { until_durable: sequencer.last });
+            return Some(Step::Draining { until_durable: sequencer.last() });
         };
         self.pass = Pass { layer: Some(layer), ..Pass::default() };
-        Some(Step::Pausing { until_durable: sequencer.last })
+        Some(Step::Pausing { until_durable: sequencer.last() })
     }
 
     fn read(&self, cx: &mut Context, was_repaired: bool) -> Step {
@@ -442,8 +443,8 @@ pub(super) fn copy_some(
     replacing: BlockSet,
 ) -> bool {
     let set = |blocks| Operation::Set { object, blocks };
-    let most = sequencer.allowance(Tier::Upkeep).map_or(u64::MAX, |it| it.blocks);
-    let rest = match sequencer.keeps_room_for_a_merge() {
+    let most = space::allowance(sequencer, Tier::Upkeep).map_or(u64::MAX, |it| it.blocks);
+    let rest = match space::keeps_room_for_a_merge(sequencer) {
         true => {
             let steps = blocks.make_contiguous().chunks(MAX_WRITE_BLOCKS.into());
             steps.map(|step| set(step.to_vec()).data_blocks()).sum()
@@ -466,3 +467,6 @@ pub(super) fn copy_some(
     }
     fits
 }
+
+#[cfg(test)]
+mod tests;

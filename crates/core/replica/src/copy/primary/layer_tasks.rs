@@ -12,8 +12,8 @@ use holdfast_wire::peer::{Fence, Holder};
 
 use super::fences::Fences;
 use super::layer_merge::LayerMerger;
-use super::sequencer::Sequencer;
 use super::streams::Streams;
+use crate::commit::Sequencer;
 use crate::config::LEASE_WAIT;
 use crate::context::Context;
 use crate::copy::member::Damage;
@@ -91,7 +91,7 @@ fn purge(cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences, order
         return false;
     }
     // Until then a deposed primary could tell a clone's gateway that the clone still exists.
-    let leases_ended = cx.now() - sequencer.started >= LEASE_WAIT;
+    let leases_ended = cx.now() - sequencer.started() >= LEASE_WAIT;
     let is_done = leases_ended && fences.is_durable(sequencer, volume);
     if is_done {
         fences.forget_deleted(volume);

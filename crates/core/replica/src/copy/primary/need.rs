@@ -9,7 +9,8 @@ use holdfast_store::Peek;
 use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::{ParentRelation, Write};
 
-use super::sequencer::Sequencer;
+use super::space;
+use crate::commit::Sequencer;
 use crate::context::{Context, Purpose, Rare, Tier};
 
 /// As [`Operation::credits_for_markers`] counts them.
@@ -53,7 +54,7 @@ impl Beneath {
         let (id, group) = (cx.shared.nonce(), cx.group());
         cx.count(Rare::TrimWaitedForIndex);
         cx.local.load_layers(group, object, Purpose::Trim { id });
-        Self { read: Some(id), top_layer: sequencer.top_unapplied_layer(cx, object) }
+        Self { read: Some(id), top_layer: top_unapplied_layer(cx, sequencer, object) }
     }
 
     /// False if that is not the answer to this read.
@@ -125,7 +126,7 @@ impl Need {
         } else if is_copy_up {
             return Some(Self::LossMarkers { blocks: write.extent.blocks() });
         }
-        let top_layer = match sequencer.top_layer(cx, object) {
+        let top_layer = match top_layer(cx, sequencer, object) {
             Peek::Unknown => beneath.filter(|it| it.read.is_none())?.top_layer,
             Peek::Nothing => None,
             Peek::Layer(layer) => Some(layer),
@@ -199,22 +200,21 @@ impl Need {
             let used = used.copied().unwrap_or(0);
             let used =
                 if tier == Tier::Markers { Operation::credits_for_markers(used) } else { used };
-            sequencer
-                .allowance(tier)
+            space::allowance(sequencer, tier)
                 .is_none_or(|it| used <= it.share && self.blocks() <= it.blocks)
         };
         let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
         match self {
             Self::Nothing | Self::Freeing => Room::Plenty,
             Self::EndOfTrim { replaces: true }
-                if sequencer.allowance(Tier::Upkeep).is_none_or(|it| it.blocks > 0) =>
+                if space::allowance(sequencer, Tier::Upkeep).is_none_or(|it| it.blocks > 0) =>
             {
                 Room::Plenty
             }
             _ if self.shared_tier(write).is_some_and(is_within_share) => Room::Plenty,
             _ if write.acknowledged => Room::Reclaiming,
             // Flattening can wait, and tries again by itself.
-            _ if is_copy_up && sequencer.lacks_headroom() => Room::Full,
+            _ if is_copy_up && space::lacks_headroom(sequencer) => Room::Full,
             _ => sequencer.room(),
         }
     }
@@ -235,7 +235,7 @@ impl Need {
             cx.local.reservations.note_hiding_trim(now, write.extent.object.volume);
         }
         let Some(tier) = self.shared_tier(write) else { return };
-        let Some(allowance) = sequencer.allowance(tier) else { return };
+        let Some(allowance) = space::allowance(sequencer, tier) else { return };
         assert!(
             self.blocks() <= allowance.blocks,
             "a write took room that is kept for making room"
@@ -246,3 +246,30 @@ impl Need {
         *group.entry((write.extent.object.volume, tier)).or_default() += charge;
     }
 }
+
+/// The last operation that is in this copy's store.
+pub fn applied(cx: &Context, sequencer: &Sequencer) -> u64 {
+    let head = cx.local.store.head(cx.group());
+    if head.epoch == sequencer.epoch() { head.sequence } else { 0 }
+}
+
+/// The highest layer, from the object's own down, that has anything at its place, or will once
+/// this copy has applied all that is numbered.
+fn top_layer(cx: &Context, sequencer: &Sequencer, object: ObjectKey) -> Peek {
+    let stored = cx.local.store.top_layer(cx.group(), object);
+    match (stored, top_unapplied_layer(cx, sequencer, object)) {
+        (Peek::Layer(stored), Some(written)) => Peek::Layer(stored.max(written)),
+        (Peek::Nothing, Some(written)) => Peek::Layer(written),
+        (stored, _) => stored,
+    }
+}
+
+/// The same for the writes alone that are numbered but not yet in this copy's store.
+fn top_unapplied_layer(cx: &Context, sequencer: &Sequencer, object: ObjectKey) -> Option<LayerId> {
+    let keys = ObjectKey { layer: LayerId(0), ..object }..=object;
+    let written = sequencer.written_after(applied(cx, sequencer));
+    written.filter(|key| keys.contains(key)).map(|key| key.layer).max()
+}
+
+#[cfg(test)]
+mod tests;

@@ -16,9 +16,10 @@ use holdfast_wire::peer::{Fence, Holder};
 use holdfast_wire::stream::{Closure, Load, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
 
 use super::fences::Fences;
+use super::lease::Lease;
 use super::look_ahead::Listing;
-use super::sequencer::Sequencer;
 use super::streams::Streams;
+use crate::commit::Sequencer;
 use crate::context::{Context, Purpose, Rare, lost_among};
 use crate::copy::member::Damage;
 
@@ -162,6 +163,7 @@ pub struct Reads {
 /// What a read is judged by.
 pub struct Judges<'a> {
     pub sequencer: &'a mut Sequencer,
+    pub lease: &'a mut Lease,
     pub streams: &'a mut Streams,
     pub fences: &'a Fences,
 }
@@ -216,7 +218,7 @@ impl Reads {
             // The volume was taken from this gateway, and a rollback may have dropped its layers.
             return self.refuse(cx, judges.streams, &read, Closure::Sealed);
         }
-        if !judges.sequencer.holds_lease(cx) {
+        if !judges.lease.holds(cx, judges.sequencer) {
             cx.count(Rare::ReadWaitedForLease);
             return self.waiting.push(read);
         }
@@ -328,7 +330,7 @@ impl Reads {
         {
             return self.refuse(cx, judges.streams, read, closure);
         }
-        let epoch = judges.sequencer.epoch;
+        let epoch = judges.sequencer.epoch();
         if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
             let object = read.read.extent.object;
             for (index, block) in read.blocks().iter().zip(&mut blocks) {

@@ -5,18 +5,20 @@ use holdfast_wire::peer::Room;
 use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
 
 use super::cataloguer::Cataloguer;
-use super::checks::Checks;
 use super::fences::Fences;
 use super::layer_tasks::LayerTasks;
+use super::lease::Lease;
 use super::reads::{self, GuestRead, Judges, Reads, Right};
 use super::roster::Roster;
-use super::sequencer::Sequencer;
 use super::streams::Streams;
+use crate::commit::Checks;
+use crate::commit::Sequencer;
 use crate::context::Context;
 use crate::copy::member::Damage;
 
 pub struct Serving {
     pub sequencer: Sequencer,
+    pub lease: Lease,
     pub streams: Streams,
     pub fences: Fences,
     pub reads: Reads,
@@ -28,7 +30,7 @@ pub struct Serving {
 
 impl Serving {
     pub fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
-        let Self { sequencer, streams, fences, reads, .. } = self;
+        let Self { sequencer, lease, streams, fences, reads, .. } = self;
         let stream = message.stream;
         let read = match message.request {
             Request::Open { .. } => return,
@@ -64,7 +66,7 @@ impl Serving {
                 let reply = match reads::has_ended(&right, shape, &fence) {
                     Some(closure) => Reply::Closed(closure),
                     // A deposed primary would never hear that the grant has ended.
-                    None if !sequencer.holds_lease(cx) => Reply::Closed(Closure::Reset),
+                    None if !lease.holds(cx, sequencer) => Reply::Closed(Closure::Reset),
                     None => Reply::Countersigned(cx.shared.permits.countersign(
                         holder,
                         challenge,
@@ -90,11 +92,11 @@ impl Serving {
                 )
             }
         };
-        reads.add(cx, &mut Judges { sequencer, streams, fences }, read);
+        reads.add(cx, &mut Judges { sequencer, lease, streams, fences }, read);
     }
 
     pub fn advance(&mut self, cx: &mut Context, damage: &Damage) {
-        let Self { sequencer, streams, fences, reads, layer_tasks, cataloguer, .. } = self;
+        let Self { sequencer, lease, streams, fences, reads, layer_tasks, cataloguer, .. } = self;
         streams.advance(cx, sequencer, fences);
         self.checks.advance(cx, sequencer);
         cataloguer.advance(cx, sequencer, damage);
@@ -104,7 +106,7 @@ impl Serving {
             }
         }
         if reads.is_waiting() {
-            reads.advance(cx, &mut Judges { sequencer, streams, fences }, damage);
+            reads.advance(cx, &mut Judges { sequencer, lease, streams, fences }, damage);
             // A repair may have completed the merge that a write was waiting for.
             streams.advance(cx, sequencer, fences);
         }

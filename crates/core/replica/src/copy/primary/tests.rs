@@ -7,8 +7,8 @@ use holdfast_wire::control::Stall;
 use holdfast_wire::peer::{Body, Fence, Holder, Lineage, Order, ReplicaInfo};
 use holdfast_wire::stream::{Read, Request, StreamId};
 
-use super::peering::Activated;
 use super::*;
+use crate::commit::Activated;
 use crate::context::fixture::{A, B, C, Fixture, record};
 use crate::copy::saved_fences;
 
@@ -169,9 +169,10 @@ fn an_export_from_before_an_accepted_loss_reads_nothing_and_gets_no_pass() {
         let fence = Fence { sealed_below: LayerId(1), ..Fence::default() };
         saved_fences::set(&mut it.cx(), object.volume, Some(fence), None).unwrap();
         let mut primary = Primary::start(&mut it.cx(), Epoch::ZERO);
-        let mut sequencer = Sequencer::read_only(it.shared.now, EPOCH, Lineage::default());
-        sequencer.manager_lease.as_mut().unwrap().confirmed = Some(it.shared.now);
-        primary.read_only = Some(primary.let_guests_in(&mut it.cx(), sequencer, Fences::default()));
+        let sequencer = Sequencer::read_only(it.shared.now, EPOCH, Lineage::default());
+        let mut serving = primary.let_guests_in(&mut it.cx(), sequencer, Fences::default());
+        serving.lease.of_managers.confirmed = Some(it.shared.now);
+        primary.read_only = Some(serving);
 
         let Opening { lane, id: stream, .. } = opening(1, SavedReceipt::NONE);
         let permit = Some(Box::new(it.shared.permits.sign(Permit {

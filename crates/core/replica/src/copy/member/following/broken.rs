@@ -2,6 +2,8 @@
 
 use holdfast_store::Refusal;
 
+use crate::commit::Fault;
+
 /// Why a copy cannot go on in its epoch.
 #[derive(Debug)]
 pub enum Broken {
@@ -12,6 +14,16 @@ pub enum Broken {
     /// The source lacks a write that this copy knows to be saved.
     HoldsLostWrite,
     Store(Refusal),
+}
+
+impl From<Fault> for Broken {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Gap => Self::Gap,
+            Fault::Overdrawn => Self::Overdrawn,
+            Fault::Store(refusal) => Self::Store(refusal),
+        }
+    }
 }
 
 impl From<Refusal> for Broken {

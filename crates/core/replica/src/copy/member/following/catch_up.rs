@@ -11,12 +11,13 @@ use holdfast_store::{Refusal, Ticket};
 use holdfast_wire::peer::{Fence, Follow, Gap, Holder, Lineage, Pulled, ReplicaInfo};
 
 use super::broken::Broken;
+use crate::commit::Position;
 use crate::context::{Context, Rare};
 use crate::copy::doubt::Doubt;
 use crate::copy::member::damage::Damage;
 use crate::copy::member::delta::DeltaStage;
 use crate::copy::member::history::History;
-use crate::copy::member::pull::{Goal, Position, Pull};
+use crate::copy::member::pull::{Goal, Pull};
 use crate::copy::member::sync::Sync;
 use crate::copy::member::undo;
 use crate::copy::metadata::{self, HardState, Intact};
@@ -99,6 +100,11 @@ impl CatchUp {
 
     pub fn is_ready(&self) -> bool {
         matches!(self.stage, Stage::Ready)
+    }
+
+    /// Whether it is whole, and keeps no delta.
+    pub fn is_over(&self) -> bool {
+        self.is_ready() && matches!(self.delta, DeltaStage::Unwanted)
     }
 
     /// Whether it holds every write so far, or every one since its delta's base. Otherwise what lies

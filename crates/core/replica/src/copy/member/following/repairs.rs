@@ -5,11 +5,12 @@
 use holdfast_block::{BlockSet, ObjectKey, Version};
 use holdfast_store::Refusal;
 
+use crate::commit::Position;
 use crate::context::Context;
 use crate::copy::member::comparison::Comparison;
 use crate::copy::member::damage::Damage;
 use crate::copy::member::history::History;
-use crate::copy::member::pull::{Goal, Position, Pull};
+use crate::copy::member::pull::{Goal, Pull};
 use crate::copy::member::search::Search;
 
 const MAX_REPAIRS: usize = 4;
@@ -55,6 +56,11 @@ impl Repairs {
 
     pub fn pulls(&mut self) -> impl Iterator<Item = &mut Pull> {
         self.repairs.iter_mut()
+    }
+
+    /// Whether [`Self::touch`] has anyone to tell.
+    pub fn watches_writes(&self) -> bool {
+        !self.repairs.is_empty() || self.comparison.is_some()
     }
 
     pub fn touch(&mut self, object: ObjectKey, blocks: BlockSet) {

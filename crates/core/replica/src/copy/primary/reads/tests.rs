@@ -19,6 +19,7 @@ struct Rig {
     it: Fixture,
     reads: Reads,
     sequencer: Sequencer,
+    lease: Lease,
     damage: Damage,
 }
 
@@ -27,9 +28,11 @@ impl Rig {
         let mut it = Fixture::new(record(&[A, B, C], &[]));
         let fence = Fence { sealed_below: LayerId(2), ..Fence::default() };
         saved_fences::set(&mut it.cx(), TOP.volume, Some(fence), None).unwrap();
-        let mut sequencer = Sequencer::read_only(it.shared.now, EPOCH, Lineage::default());
-        sequencer.manager_lease.as_mut().unwrap().confirmed = Some(it.shared.now);
-        let mut rig = Self { it, reads: Reads::default(), sequencer, damage: Damage::default() };
+        let sequencer = Sequencer::read_only(it.shared.now, EPOCH, Lineage::default());
+        let mut lease = Lease::default();
+        lease.of_managers.confirmed = Some(it.shared.now);
+        let mut rig =
+            Self { it, reads: Reads::default(), sequencer, lease, damage: Damage::default() };
 
         let lane = LaneId { gateway: GatewayId(1), index: 0 };
         let stream =
@@ -55,7 +58,8 @@ impl Rig {
 
     fn with(&mut self, step: impl FnOnce(&mut Reads, &mut Context, &mut Judges, &mut Damage)) {
         let (streams, fences) = (&mut Streams::default(), &Fences::default());
-        let judges = &mut Judges { sequencer: &mut self.sequencer, streams, fences };
+        let judges =
+            &mut Judges { sequencer: &mut self.sequencer, lease: &mut self.lease, streams, fences };
         step(&mut self.reads, &mut self.it.cx(), judges, &mut self.damage);
     }
 

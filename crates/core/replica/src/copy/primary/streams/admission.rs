@@ -4,11 +4,9 @@
 
 use holdfast_block::{LayerId, Layers};
 use holdfast_map::LaneId;
-use holdfast_wire::stream::{
-    Closure, MAX_WRITE_BLOCKS, ParentRelation, StreamId, WINDOW_BLOCKS, Write,
-};
+use holdfast_wire::stream::{Closure, MAX_WRITE_BLOCKS, ParentRelation, StreamId, Write};
 
-use super::{Stream, window_cost};
+use super::Stream;
 use crate::context::{Context, Rare};
 use crate::copy::primary::fences::Fences;
 use crate::copy::primary::padded_write;
@@ -16,12 +14,12 @@ use crate::copy::primary::padded_write;
 impl Stream {
     /// Whether this is the stream's next write, is well formed, and is within its permit.
     pub(super) fn may_take(&self, cx: &mut Context, lane: LaneId, write: &Write) -> bool {
-        let id = self.id;
-        if write.number != self.received + 1 {
+        let id = self.reporter.id();
+        if write.number != self.reporter.received() + 1 {
             cx.count(Rare::StreamGap);
             return false;
         }
-        if !is_sound(cx, id, write) || self.write_blocks + window_cost(write) > WINDOW_BLOCKS {
+        if !is_sound(cx, id, write) || !self.reporter.has_window_for(write) {
             tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
             return false;
         }
@@ -43,7 +41,7 @@ impl Stream {
     pub(super) fn check_proof(&mut self, cx: &mut Context, write: &mut Write) {
         let Some(proof) = write.proof.take() else { return };
         let written = (write.extent, write.payload.as_ref().map(|it| &it.bytes[..]));
-        let place = (self.id.group, self.stripe);
+        let place = (self.reporter.id().group, self.stripe);
         match cx.shared.permits.prove_copy(
             place,
             (&self.scope.parents, self.scope.copies_since),
@@ -55,7 +53,12 @@ impl Stream {
             None if self.scope.parents.is_empty() => {}
             None => {
                 let why = "what it copied is not what the clone's parents hold";
-                cx.shared.post.note_refusal(cx.shared.now, self.lane, self.id.volume, why);
+                cx.shared.post.note_refusal(
+                    cx.shared.now,
+                    self.reporter.lane(),
+                    self.reporter.id().volume,
+                    why,
+                );
             }
         }
     }
@@ -65,7 +68,7 @@ impl Stream {
     pub(super) fn has_void_copy(&self, cx: &Context, fences: &Fences) -> bool {
         let write = &self.queue[0];
         let is_permitted = || {
-            let least_shape = fences.get(cx, self.id.volume).least_shape;
+            let least_shape = fences.get(cx, self.reporter.id().volume).least_shape;
             // Until the fence has got that far, a late order could still drop the copy.
             self.scope.underlay_shape >= Some(least_shape) && least_shape >= self.scope.copies_since
         };
@@ -80,7 +83,12 @@ impl Stream {
         let is_in_scope = self.scope.layers.contains(top) && self.scope.layers.includes(below);
         if !is_in_scope {
             let why = "it read beyond its permit";
-            cx.shared.post.note_refusal(cx.shared.now, self.lane, self.id.volume, why);
+            cx.shared.post.note_refusal(
+                cx.shared.now,
+                self.reporter.lane(),
+                self.reporter.id().volume,
+                why,
+            );
             self.close(cx, Closure::Reset);
         }
         is_in_scope

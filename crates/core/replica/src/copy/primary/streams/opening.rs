@@ -6,14 +6,14 @@
 use holdfast_block::VolumeId;
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
 use holdfast_wire::peer::Holder;
-use holdfast_wire::stream::{Closure, Progress, Reply, Request, StreamId, ToPrimary};
+use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToPrimary};
 
 use super::{State, Stream, Streams};
+use crate::commit::Sequencer;
 use crate::config::LEASE_WAIT;
 use crate::context::{Context, Rare};
 use crate::copy::primary::copy_ups::CopyUps;
 use crate::copy::primary::fences::Fences;
-use crate::copy::primary::sequencer::Sequencer;
 
 /// A gateway's request to open a stream.
 #[derive(Clone)]
@@ -53,8 +53,7 @@ impl Stream {
     /// A lane that writes nothing would otherwise keep its receipt until the group could not check it.
     fn renew_old_receipt(&self, cx: &mut Context, sequencer: &Sequencer) {
         if sequencer.lineage().has_break_beyond(self.shown) && !sequencer.is_read_only() {
-            let saved = cx.shared.receipts.sign(cx.group(), sequencer.settled());
-            self.reply(cx, Reply::Progress(Progress { saved, ..self.progress }));
+            self.reporter.renew_receipt(cx, sequencer);
         }
     }
 
@@ -64,7 +63,7 @@ impl Stream {
         sequencer: &mut Sequencer,
         fences: &mut Fences,
     ) {
-        let StreamId { volume, claim, .. } = self.id;
+        let StreamId { volume, claim, .. } = self.reporter.id();
         let fence = fences.get(cx, volume);
         match fence.holder {
             _ if self.state != State::Fencing => {}
@@ -85,7 +84,7 @@ impl Stream {
                         && fenced.start < self.scope.tenure)
                     || fenced.generation
                         < claim.generation.saturating_sub(self.handed_over.into()))
-                    && cx.now() - sequencer.started < LEASE_WAIT =>
+                    && cx.now() - sequencer.started() < LEASE_WAIT =>
             {
                 cx.count(Rare::TakeoverWaitedForLease);
             }
@@ -107,14 +106,15 @@ impl Streams {
         opening: Opening,
     ) {
         let Opening { lane, id, saved, .. } = opening;
-        if let Some(stream) = self.streams.get_mut(&id.volume).filter(|it| it.id == id) {
+        if let Some(stream) = self.streams.get_mut(&id.volume).filter(|it| it.reporter.id() == id) {
             if opening.scope.copies_since > stream.scope.copies_since {
                 stream.copy_ups = CopyUps::default();
             }
             stream.scope.widen(&opening.scope);
         }
         let current = self.streams.get(&id.volume);
-        let asking = current.map_or(Holder::Unclaimed, |stream| Holder::Gateway(stream.id.claim));
+        let asking =
+            current.map_or(Holder::Unclaimed, |stream| Holder::Gateway(stream.reporter.id().claim));
         let highest = fences.get(cx, id.volume).holder.max(asking);
         let is_forgiven = saved.version.epoch.config < cx.route.record.history_from;
         let refusal = match current {
@@ -123,10 +123,13 @@ impl Streams {
                 cx.count(Rare::ClaimFenced);
                 Closure::Fenced
             }
-            Some(stream) if stream.id.claim == id.claim && stream.id.number >= id.number => {
+            Some(stream)
+                if stream.reporter.id().claim == id.claim
+                    && stream.reporter.id().number >= id.number =>
+            {
                 match stream.state {
-                    State::Fencing if stream.id == id => return,
-                    State::Open if stream.id == id => {
+                    State::Fencing if stream.reporter.id() == id => return,
+                    State::Open if stream.reporter.id() == id => {
                         return stream.reply(cx, opened(sequencer));
                     }
                     _ => Closure::Reset,
@@ -168,7 +171,7 @@ impl Streams {
     /// Closes the volume's stream if this holder shuts it out.
     pub fn close_below(&mut self, cx: &mut Context, volume: VolumeId, holder: Holder) {
         let stream = self.streams.get_mut(&volume);
-        if let Some(stream) = stream.filter(|it| Holder::Gateway(it.id.claim) < holder) {
+        if let Some(stream) = stream.filter(|it| Holder::Gateway(it.reporter.id().claim) < holder) {
             stream.close(cx, Closure::Fenced);
         }
     }
@@ -182,14 +185,16 @@ impl Streams {
     }
 
     pub fn close_all(&mut self, cx: &mut Context, lane: Option<LaneId>, closure: &Closure) {
-        let concerned =
-            self.streams.values_mut().filter(|it| lane.is_none_or(|lane| it.lane == lane));
+        let concerned = self
+            .streams
+            .values_mut()
+            .filter(|it| lane.is_none_or(|lane| it.reporter.lane() == lane));
         concerned.for_each(|stream| stream.close(cx, closure.clone()));
     }
 }
 
 fn opened(sequencer: &Sequencer) -> Reply {
-    let epoch = sequencer.epoch;
+    let epoch = sequencer.epoch();
     if sequencer.is_read_only() {
         Reply::OpenedForReading { epoch }
     } else {

@@ -28,11 +28,11 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(follow: Option<Follow>, is_on_probation: bool) -> Self {
+    pub(super) fn new(follow: Option<Follow>, is_on_probation: bool) -> Self {
         Self { follow, is_on_probation, ..Self::default() }
     }
 
-    pub fn push(&mut self, header: AppendHeader, operation: Operation) {
+    pub(super) fn push(&mut self, header: AppendHeader, operation: Operation) {
         self.has_overflowed |= self.is_on_probation && self.blocks >= MOST_BLOCKS;
         if !self.has_overflowed {
             self.operations.push_back((header, operation));
@@ -40,7 +40,7 @@ impl Backlog {
     }
 
     /// Must be told of each operation that it has been given, in turn.
-    pub fn note_saved(&mut self, sequence: u64) {
+    pub(super) fn note_saved(&mut self, sequence: u64) {
         self.saved = sequence;
         let found = self.operations.binary_search_by_key(&sequence, |(header, _)| header.sequence);
         self.blocks += found.map_or(0, |at| self.operations[at].1.data_blocks().max(1));
@@ -67,7 +67,7 @@ impl Backlog {
         self.follow.is_none()
     }
 
-    pub fn take_follow(&mut self) -> Option<Follow> {
+    pub(super) fn take_follow(&mut self) -> Option<Follow> {
         let may_leave = self.follow.as_ref().is_some_and(|it| self.is_saved(it.after));
         self.follow.take_if(|_| may_leave)
     }
@@ -78,7 +78,7 @@ impl Backlog {
         self.is_saved(header.sequence).then(|| operation.data_blocks())
     }
 
-    pub fn pop(&mut self) -> Option<(AppendHeader, Operation)> {
+    pub(super) fn pop(&mut self) -> Option<(AppendHeader, Operation)> {
         assert!(self.has_begun() && !self.has_overflowed, "an operation would be left out");
         let (header, operation) = self.operations.pop_front()?;
         self.blocks = self.blocks.saturating_sub(operation.data_blocks().max(1));

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
 
-use crate::context::{Context, Measurement};
+use super::host::PrimaryHost;
+use crate::context::Measurement;
 
 #[derive(Default)]
 pub struct Stopwatch {
@@ -47,13 +48,19 @@ impl Latecomer {
     }
 
     /// The copy has made the operations up to `durable` durable.
-    pub fn stop(&mut self, cx: &mut Context, durable: u64, drive: DriveId, drive_time: Duration) {
+    pub fn stop(
+        &mut self,
+        cx: &mut impl PrimaryHost,
+        durable: u64,
+        drive: DriveId,
+        drive_time: Duration,
+    ) {
         let now = cx.now();
         while let Some(it) = self.0.pop_front_if(|it| it.sequence <= durable) {
             let (blocks, took) = (it.blocks, now - it.at);
             let took = if took < it.leeway { took.min(it.others_took) } else { took };
             let late_by = (took >= it.others_took * 2).then(|| took - it.others_took);
-            cx.shared.timings.note(now, drive, Measurement { blocks, took, drive_time, late_by });
+            cx.note_timing(drive, Measurement { blocks, took, drive_time, late_by });
         }
     }
 }
@@ -71,7 +78,7 @@ impl Stopwatch {
     /// These operations have become durable on one of the drives that writes wait for.
     pub fn stop(
         &mut self,
-        cx: &mut Context,
+        cx: &mut impl PrimaryHost,
         sequences: RangeInclusive<u64>,
         drive: DriveId,
         drive_time: Duration,
@@ -85,7 +92,7 @@ impl Stopwatch {
             let has_doubled_the_wait = |&done: &Time| now - done >= done - timed.sent;
             let late_by = others_done.filter(has_doubled_the_wait).map(|done| now - done);
             let (blocks, took) = (timed.blocks, now - timed.sent);
-            cx.shared.timings.note(now, drive, Measurement { blocks, took, drive_time, late_by });
+            cx.note_timing(drive, Measurement { blocks, took, drive_time, late_by });
         }
         while self.running.pop_front_if(|timed| timed.copies_left == 0).is_some() {
             self.finished += 1;

@@ -8,8 +8,8 @@ use holdfast_wire::{Message, Outgoing};
 
 use self::Said::*;
 use super::*;
+use crate::commit::{Activated, Follower};
 use crate::context::fixture::{A, B, C, Fixture, INSTANT, record};
-use crate::copy::primary::peering::Activated;
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
 /// That of all three shards, at first.
@@ -41,8 +41,7 @@ impl Rig {
         let mut it = Fixture::new(record(&[A, B, C], &[]));
         it.pass(Duration::from_secs(1));
         it.route.sites.iter_mut().for_each(|site| site.shard = shard(site.drive));
-        let offer =
-            |drive| FollowerProgress::offer(&mut it.cx(), EPOCH, drive, 1, Follow::default());
+        let offer = |drive| Follower::offer(&mut it.cx(), EPOCH, (drive, 1), Follow::default());
         let (followers, now) = ([A, B, C].map(offer).into(), it.shared.now);
         let mut sequencer =
             Sequencer::new(now, Activated { epoch: EPOCH, lineage: Default::default(), followers });
@@ -136,7 +135,7 @@ fn a_shard_with_a_new_stint_speaks_for_a_copy_only_once_the_copy_has_given_it() 
     let sent = rig.it.shared.now;
     rig.hear(B, STINT, sent);
     assert_eq!(rig.hear(C, Stint(1), sent), [Ask(C)]);
-    rig.sequencer.followers[2].note_word(&mut rig.it.cx(), Stint(1), sent);
+    rig.sequencer.handle_checked(&mut rig.it.cx(), C, 1, (Stint(1), sent));
     rig.advance();
     assert_eq!(rig.said(), [Answer(Duration::ZERO)]);
     assert_eq!(rig.check(FRESH * 2, 1), [Hail(B), Hail(C)]);
@@ -169,4 +168,11 @@ fn a_check_can_ask_for_newer_word_and_holds_up_no_other() {
     let sent = rig.it.shared.now;
     assert_eq!(rig.hear(B, STINT, sent), []);
     assert_eq!(rig.hear(C, STINT, sent), [Answer(Duration::ZERO)]);
+}
+
+#[test]
+fn a_lone_survivor_answers_no_check() {
+    let mut rig = Rig::new();
+    rig.sequencer = Sequencer::read_only(rig.it.shared.now, EPOCH, Default::default());
+    assert_eq!(rig.check(INSTANT, 1), []);
 }

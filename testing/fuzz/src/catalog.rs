@@ -100,7 +100,7 @@ fn damage_catalog(part: &mut CatalogPart, nth: usize, damage: &Damage) {
 
 fn take_snapshot(name: &str) -> Request {
     let snapshot = SnapshotName { volume: "volume".into(), name: name.into() };
-    Request::CreateSnapshot { snapshot, token: None, unix_time: 0 }
+    Request::CreateSnapshot { snapshot, owners: [].into(), token: None, unix_time: 0 }
 }
 
 /// The number lands on each of the first bytes of the volume's entry in turn, and so among its groups.

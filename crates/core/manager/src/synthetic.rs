@@ -38,6 +38,7 @@ pub fn add_snapshots(
                 was_cloned: false,
                 shared_exports: Default::default(),
                 trashed: None.into(),
+                owner: None.into(),
             });
             layers::start_layer(&map, &mut volume, layers);
         }

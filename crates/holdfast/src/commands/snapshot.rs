@@ -8,6 +8,7 @@ use holdfast_manager::api::{Listing, SnapshotInfo, SnapshotName};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::{Client, Deletion};
 
+use super::schedule::Kind;
 use crate::listing::{print_json, print_table, word};
 use crate::units::{date, format_if_known, format_size, parse_duration};
 
@@ -33,7 +34,7 @@ enum Action {
         #[arg(value_name = "VOLUME@NAME")]
         with: Vec<SnapshotName>,
     },
-    /// Have the managers take snapshots of a volume, and delete the oldest of those.
+    /// Have the managers take snapshots of a volume, or of several at one instant, and delete the oldest of those.
     Schedule(super::schedule::Args),
     /// List the snapshots of one volume, or of all, oldest first.
     List {
@@ -69,7 +70,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             let is_alike = with.iter().all(|it| it.name == snapshot.name);
             anyhow::ensure!(is_alike, "give snapshots that are taken together the same name");
             let with = Vec::from_iter(with.into_iter().map(|it| it.volume));
-            let created = client.create_snapshots(&snapshot, &with, timeout)?;
+            let created = client.create_snapshots(&snapshot, &with, Default::default(), timeout)?;
             created.iter().for_each(|it| eprintln!("Created {}@{}", it.volume, it.name));
             match &created[..] {
                 _ if !json => Ok(()),
@@ -77,7 +78,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
                 _ => print_json(&created),
             }
         }
-        Action::Schedule(args) => args.set(&client, json, |it| &mut it.snapshot_schedule),
+        Action::Schedule(args) => args.set(&client, json, Kind::Snapshots),
         Action::Delete { snapshot } => {
             client.delete_snapshot(&snapshot)?;
             eprintln!("Deleted {snapshot}");
@@ -104,8 +105,9 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
 }
 
 fn list(snapshots: &[SnapshotInfo]) -> anyhow::Result<()> {
-    let heading = ["NAME", "SIZE", "TAKEN", "STATE", "CLONES", "EXPORTS", "USED", "FREES-AT-MOST"]
-        .map(String::from);
+    let heading =
+        ["NAME", "SIZE", "TAKEN", "STATE", "CLONES", "EXPORTS", "USED", "FREES-AT-MOST", "OWNER"]
+            .map(String::from);
     print_table([heading].into_iter().chain(snapshots.iter().map(|snapshot| {
         [
             format!("{}@{}", snapshot.volume, snapshot.name),
@@ -116,6 +118,7 @@ fn list(snapshots: &[SnapshotInfo]) -> anyhow::Result<()> {
             snapshot.exports.len().to_string(),
             format_if_known(snapshot.used_bytes),
             format_if_known(snapshot.freeable_bytes),
+            snapshot.owner.clone().unwrap_or("-".to_owned()),
         ]
     })))
 }

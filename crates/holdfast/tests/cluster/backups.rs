@@ -1,6 +1,8 @@
 //! Backups that leave the cluster, to a folder and to an S3 server.
 
 mod mishaps;
+mod owners;
+mod sets;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

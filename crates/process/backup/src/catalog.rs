@@ -16,6 +16,8 @@ use crate::key::random;
 
 const PERIOD_END: &str = "period_end";
 const GAPLESS: &str = "gapless";
+const OWN_SNAPSHOT: &str = "own_snapshot";
+const TOGETHER: &str = "together";
 
 /// One run of `create`, with those that resume it, or of `prune`. Its files have a folder to themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,6 +56,22 @@ pub struct Origin {
     pub settings: String,
 }
 
+/// What a backup of a joint snapshot records of that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Together {
+    /// The number that its cluster gave it.
+    pub instant: u64,
+    /// The volumes that one command was to back up, its own among them.
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// At the time, and so that of its series.
+    pub name: String,
+    pub id: u64,
+}
+
 impl Origin {
     /// Tells its volume from any other that has had that name.
     pub fn volume(&self) -> (&str, u64) {
@@ -67,6 +85,37 @@ impl Origin {
 
     pub fn with_period_end(&self, end: Option<u64>) -> Self {
         self.with_note(PERIOD_END, end.into())
+    }
+
+    /// Whether the snapshot was taken for this backup, and not by its user. Releases 2 and 3 did not record that.
+    pub fn is_own_snapshot(&self) -> Option<bool> {
+        self.fields().get(OWN_SNAPSHOT)?.as_bool()
+    }
+
+    pub fn with_own_snapshot(&self, is_own: bool) -> Self {
+        self.with_note(OWN_SNAPSHOT, is_own.into())
+    }
+
+    pub fn together(&self) -> Option<Together> {
+        serde_json::from_value(self.fields().remove(TOGETHER)?).ok()
+    }
+
+    pub fn with_together(&self, together: Option<Together>) -> Self {
+        self.with_note(TOGETHER, serde_json::to_value(together).expect("it is plain data"))
+    }
+
+    /// The other volumes that were to be backed up with it.
+    pub fn partners(&self) -> Vec<Member> {
+        let members = self.together().into_iter().flat_map(|it| it.members);
+        members.filter(|it| it.id != self.volume_id).collect()
+    }
+
+    /// Whether both are of one joint snapshot. Equal names and times do not show that.
+    pub fn is_same_instant(&self, other: &Self) -> bool {
+        let instant = |it: &Self| Some(it.together()?.instant);
+        (&self.cluster, &self.snapshot, self.unix_time)
+            == (&other.cluster, &other.snapshot, other.unix_time)
+            && instant(self).is_some_and(|it| Some(it) == instant(other))
     }
 
     /// Only for the commit, since release 2 may finish an unfinished backup.

@@ -21,10 +21,11 @@ mod revisions;
 mod s3;
 mod scrub;
 mod series;
+mod sets;
 pub mod stream;
 mod upload;
 
-pub use catalog::{Backup, Origin};
+pub use catalog::{Backup, Member, Origin, Together};
 pub use envelope::FORMAT;
 pub use key::Key;
 pub use part::Piece;
@@ -32,4 +33,5 @@ pub use read::Mark;
 pub use repository::{Repository, is_damage};
 pub use retention::Retention;
 pub use series::Series;
+pub use sets::Sets;
 pub use upload::Upload;

@@ -121,7 +121,11 @@ impl Series<'_> {
 
     /// Reads what each backup that stays depends on, except what all that go depend on too: damage there
     /// leaves no sound one to lose. So dropping the oldest of a chain reads only increments.
-    fn check_kept(self, catalog: &Catalog, is_doomed: impl Fn(&Backup) -> bool) -> Result<()> {
+    pub(crate) fn check_kept(
+        self,
+        catalog: &Catalog,
+        is_doomed: impl Fn(&Backup) -> bool,
+    ) -> Result<()> {
         let (doomed, kept): (Vec<_>, Vec<_>) = catalog.backups.iter().partition(|it| is_doomed(it));
         let (mut faults, mut backups) = (HashMap::new(), Vec::new());
         for backup in kept {

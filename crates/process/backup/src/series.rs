@@ -12,7 +12,7 @@ use crate::catalog::Writer;
 use crate::envelope::{self, Digest};
 use crate::key::random;
 use crate::part::Part;
-use crate::{Backup, Repository, parallel};
+use crate::{Backup, Origin, Repository, parallel};
 
 #[derive(Clone, Copy)]
 pub struct Series<'a> {
@@ -37,6 +37,13 @@ impl Series<'_> {
     /// Oldest first.
     pub fn backups(&self) -> Result<Vec<Backup>> {
         Ok(self.catalog()?.backups)
+    }
+
+    /// The snapshots that its backups are copies of, with that of the unfinished one.
+    pub fn origins(&self) -> Result<Vec<Origin>> {
+        let catalog = self.catalog()?;
+        let finished = catalog.backups.into_iter().map(|it| it.origin);
+        Ok(finished.chain(catalog.unfinished.map(|it| it.origin)).collect())
     }
 
     /// By its own name or its snapshot's. Without a name, the newest.

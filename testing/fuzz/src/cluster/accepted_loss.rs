@@ -86,7 +86,12 @@ fn a_clone_of_a_volume_that_has_lost_data_reads_zeros_in_its_new_space() {
     let (mut cluster, zeros) = (Cluster::healthy(), Some(Answer::Data(vec![0; 512].into())));
     cluster.create("old", HONEST);
     let snapshot: api::SnapshotName = "old@a".parse().unwrap();
-    let take = Request::CreateSnapshot { snapshot: snapshot.clone(), token: None, unix_time: 0 };
+    let take = Request::CreateSnapshot {
+        snapshot: snapshot.clone(),
+        owners: [].into(),
+        token: None,
+        unix_time: 0,
+    };
     cluster.call(take).unwrap();
     cluster.run_until(A_WHILE, |_| false);
     cluster.give_up_every_group();

@@ -34,7 +34,12 @@ impl Cluster {
 
     fn snapshot(&mut self, name: &str) {
         let snapshot = name.parse().unwrap();
-        self.order(Request::CreateSnapshot { snapshot, token: None, unix_time: 0 });
+        self.order(Request::CreateSnapshot {
+            snapshot,
+            owners: [].into(),
+            token: None,
+            unix_time: 0,
+        });
     }
 
     fn delete_snapshot(&mut self, name: &str) {

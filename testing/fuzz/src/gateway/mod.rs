@@ -368,7 +368,9 @@ impl Deed {
         let (name, gateway) = (volume.to_owned(), Some(HOSTILE.to_owned()));
         let snapshot = SnapshotName { volume: name.clone(), name: "snapshot".into() };
         match self {
-            Self::Snapshot => CreateSnapshot { snapshot, token: None, unix_time: 0 },
+            Self::Snapshot => {
+                CreateSnapshot { snapshot, owners: [].into(), token: None, unix_time: 0 }
+            }
             Self::Export => Export { snapshot, gateway },
             Self::Clone => {
                 let clone = NewClone {

@@ -51,6 +51,7 @@ impl Intruder {
     pub(super) fn snapshot(&mut self, name: &str) {
         self.order(api::Request::CreateSnapshot {
             snapshot: named(name),
+            owners: [].into(),
             token: None,
             unix_time: 0,
         });

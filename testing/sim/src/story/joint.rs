@@ -45,6 +45,7 @@ impl World<'_> {
         let request = Request::CreateJointSnapshot {
             snapshot: members[0].name.clone(),
             with: members[1..].iter().map(|it| it.name.volume.clone()).collect(),
+            owners: [].into(),
             token: Some(self.dice.word()),
             unix_time: 0,
         };

@@ -45,9 +45,9 @@ pub use projects::{
     Charge, DEFAULT_PROJECT, Labels, NewProject, NewQuota, ProjectInfo, ProjectRequest,
     ProjectSettings, Quota,
 };
-pub use schedules::{Schedule, Schedules};
+pub use schedules::{PerSchedule, Schedule, Schedules};
 pub use slow_commits::SlowCommitInfo;
-pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
+pub use snapshots::{ExportInfo, NewClone, Owners, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
     DriveCondition, DriveStatus, Failover, GatewayStatus, GroupCounts, LostBlock, Problem,
     Severity, Status,
@@ -181,6 +181,7 @@ pub enum Request {
     /// The caller then watches [`SnapshotInfo::state`]. `token` is as in [`NewVolume`].
     CreateSnapshot {
         snapshot: SnapshotName,
+        owners: Owners,
         token: Option<u64>,
         unix_time: u64,
     },
@@ -188,6 +189,7 @@ pub enum Request {
     CreateJointSnapshot {
         snapshot: SnapshotName,
         with: Vec<String>,
+        owners: Owners,
         token: Option<u64>,
         unix_time: u64,
     },
@@ -471,6 +473,9 @@ pub struct VolumeInfo {
     pub failure: Option<String>,
     pub snapshots: usize,
     pub schedules: Box<Schedules>,
+    /// The other volumes that each of its schedules takes at the same instant. `null` until the upgrade to release 4
+    /// is finished.
+    pub scheduled_with: Option<Box<PerSchedule<String>>>,
     /// Digests of the last eight folders to which `holdfast backup` has begun to copy it, by which that knows one
     /// that is not mounted. `null` until the upgrade to release 3 is finished.
     pub backup_folders: Option<Vec<u32>>,

@@ -40,8 +40,22 @@ pub struct Schedules {
     pub backed_up_at: Option<u64>,
 }
 
+/// A list of volumes for each of the two schedules.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "PerSchedule")]
+pub struct PerSchedule<T> {
+    pub snapshots: Vec<T>,
+    pub backups: Vec<T>,
+}
+
+impl<T> Default for PerSchedule<T> {
+    fn default() -> Self {
+        Self { snapshots: Vec::new(), backups: Vec::new() }
+    }
+}
+
 impl Schedule {
-    /// The one that has this time.
+    /// The one that has this time. Volumes that are scheduled together go by the lowest of their ids.
     pub fn period(self, volume: VolumeId, time: u64) -> Range<u64> {
         let every = u64::from(self.every_seconds.get());
         let gone = (time % every + XxHash3_64::oneshot(&volume.0.to_le_bytes()) % every) % every;

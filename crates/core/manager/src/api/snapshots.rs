@@ -2,6 +2,7 @@
 //!
 //! Invariant: once a snapshot is [`SnapshotState::Ready`], what it holds never changes.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -11,6 +12,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::Labels;
+
+/// The [`SnapshotInfo::owner`] of each new snapshot that is to have one, by its volume's name.
+pub type Owners = BTreeMap<String, String>;
 
 /// Written `VOLUME@NAME`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -71,6 +75,9 @@ pub struct SnapshotInfo {
     pub state: SnapshotState,
     /// Snapshots that were taken together, and hold the same instant, have the same number here.
     pub instant: Option<u64>,
+    /// The program that took it for its own use, and will delete it: `schedule`, `backup.ID`, or any other that has
+    /// named itself. A snapshot's name says nothing about that.
+    pub owner: Option<String>,
     /// The volumes that read it. Only the first 100 are named.
     pub clones: Vec<String>,
     pub clone_count: usize,

@@ -38,6 +38,10 @@ pub struct VolumeSettings {
     pub snapshot_schedule: Option<Option<Schedule>>,
     #[serde(deserialize_with = "named", skip_serializing_if = "Option::is_none")]
     pub backup_schedule: Option<Option<Schedule>>,
+    /// Up to 15 more volumes of its project, for which the schedules above are set or ended too. A schedule takes all
+    /// its volumes at one instant, and a change of it must name them all.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub scheduled_with: Vec<String>,
     /// For whatever makes the scheduled backups: the `unix_time` of the snapshot that it has copied.
     pub backed_up_at: Option<u64>,
     /// Adds that to its `backup_folders`, unless those are `null`.

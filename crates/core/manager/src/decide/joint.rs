@@ -9,20 +9,22 @@ use holdfast_map::Joint;
 use super::lookup::Found;
 use super::tokens::{self, Token};
 use super::{Step, checks, layers, lookup, projects, snapshots};
-use crate::api::{Charge, Error, ErrorKind, SnapshotName};
-use crate::mirror::{Edit, Mirror, SnapshotKind, VolumeRecord};
+use crate::api::{Charge, Error, ErrorKind, Owners, SnapshotName};
+use crate::mirror::{Edit, Mirror, Snapshot, SnapshotKind, VolumeRecord};
 
 /// One transaction has room for only so many.
-const MOST_VOLUMES: usize = 16;
+pub const MOST_VOLUMES: usize = 16;
 
 /// The volumes in `with` get snapshots of the same name.
 pub fn create<'a>(
     map: &'a Mirror,
     (new, with): (&SnapshotName, &[String]),
+    owners: &Owners,
     token: u64,
     unix_time: u64,
 ) -> Result<Step<Found<'a>>, Error> {
     checks::check_name(&new.name, "snapshot")?;
+    snapshots::check_owners(map, owners, |it| *it == new.volume || with.contains(it))?;
     let (given, token) = (token, Token::new(token, &with));
     if let Ok(found) = lookup::snapshot(map, new)
         && token.is_repeat_of(&[found.1.token])?
@@ -33,30 +35,49 @@ pub fn create<'a>(
         }
         return check_whole(map, found, with).map(|()| Step::Done(found));
     }
-    let volumes = members(map, new, with)?;
-    let (first, count) = (volumes[0], volumes.len() as u8);
-    let project = map.project_of(first);
-    let tally =
-        projects::admit(map, &project, Charge { snapshots: count.into(), ..Charge::default() })?;
+    let volumes = lookup_all(map, &new.volume, with)?;
+    let taken = take(map, &volumes, &new.name, owners, token.stamp, unix_time)?;
+    let added = Charge { snapshots: taken.len() as u64, ..Charge::default() };
+    let tally = projects::admit(map, &map.project_of(volumes[0]), added)?;
+    Ok(Step::Edit(taken.into_iter().map(|it| layers::save(map, it)).fold(tally, Edit::and)))
+}
+
+/// The volumes, each with its new snapshot. They must be saved in one swap.
+pub fn take(
+    map: &Mirror,
+    volumes: &[&VolumeRecord],
+    name: &str,
+    owners: &Owners,
+    token: u64,
+    unix_time: u64,
+) -> Result<Vec<VolumeRecord>, Error> {
+    check_can_meet(map, volumes, name)?;
     let all = volumes.iter().map(|it| (it.spec.id, it.spec.layer));
     let all = Vec::from_iter(all.filter(|_| map.active_release() >= Release::THREE));
-    let mut id = None;
-    volumes
-        .into_iter()
-        .cloned()
-        .try_fold(tally, |edit: Edit, mut volume| {
-            snapshots::take(map, &mut volume, &new.name, token.stamp, unix_time)?;
-            let last = volume.history.snapshots.len() - 1;
-            let id = *id.get_or_insert(volume.snapshot_number(&volume.history.snapshots[last]));
-            volume.history.snapshots[last].kind = match volume.is_attached() {
-                true => SnapshotKind::Unmet(Joint { id, volumes: count }),
-                false => SnapshotKind::Joint(id),
-            }
-            .into();
-            volume.history.last_joint = all.clone().into();
-            Ok(edit.and(layers::save(map, volume)))
-        })
-        .map(Step::Edit)
+    let (mut id, count) = (None, volumes.len() as u8);
+    let with_snapshot = |&volume: &&VolumeRecord| {
+        let mut volume = volume.clone();
+        *snapshots::take(map, &mut volume, name, token, unix_time)?.owner =
+            owners.get(&volume.spec.name).map(|it| it.as_str().into());
+        let last = volume.history.snapshots.len() - 1;
+        let id = *id.get_or_insert(volume.snapshot_number(&volume.history.snapshots[last]));
+        volume.history.snapshots[last].kind = match volume.is_attached() {
+            true => SnapshotKind::Unmet(Joint { id, volumes: count }),
+            false => SnapshotKind::Joint(id),
+        }
+        .into();
+        volume.history.last_joint = all.clone().into();
+        Ok(volume)
+    };
+    volumes.iter().map(with_snapshot).collect()
+}
+
+/// The instant that it holds, or was to hold.
+pub fn instant_of(snapshot: &Snapshot) -> Option<u64> {
+    match *snapshot.kind {
+        SnapshotKind::Unmet(Joint { id, .. }) | SnapshotKind::Joint(id) => Some(id),
+        SnapshotKind::Plain | SnapshotKind::Scheduled => None,
+    }
 }
 
 fn check_whole(map: &Mirror, (first, snapshot): Found, with: &[String]) -> Result<(), Error> {
@@ -72,18 +93,18 @@ fn check_whole(map: &Mirror, (first, snapshot): Found, with: &[String]) -> Resul
     })
 }
 
-fn members<'a>(
+/// The first, and those that may be taken with it.
+pub fn lookup_all<'a>(
     map: &'a Mirror,
-    new: &SnapshotName,
+    first: &str,
     with: &[String],
 ) -> Result<Vec<&'a VolumeRecord>, Error> {
     if with.len() >= MOST_VOLUMES {
         return Err(ErrorKind::Invalid
             .because(format!("one snapshot can span at most {MOST_VOLUMES} volumes")));
     }
-    let first = lookup::volume(map, &new.volume)?;
+    let first = lookup::volume(map, first)?;
     let (mut volumes, project) = (vec![first], &first.tenancy.project);
-    let gateway = |it| map.lane_of(it).map(|lane| lane.gateway);
     for name in with {
         // A project's credential has been checked only against the first.
         let Some(volume) =
@@ -95,17 +116,26 @@ fn members<'a>(
         };
         if volumes.iter().any(|it| it.spec.id == volume.spec.id) {
             return Err(ErrorKind::Invalid.because(format!("{name} is named twice")));
-        } else if gateway(volume) != gateway(first) {
-            return Err(ErrorKind::Conflict.because(format!(
-                "{} and {name} share no instant unless one gateway has both, or both are detached. If \
-                 their guest is migrating, try again afterwards",
-                new.volume
-            )));
         }
         volumes.push(volume);
     }
-    for volume in &volumes {
-        let name = SnapshotName { volume: volume.spec.name.clone(), ..new.clone() };
+    Ok(volumes)
+}
+
+fn check_can_meet(map: &Mirror, volumes: &[&VolumeRecord], name: &str) -> Result<(), Error> {
+    let gateway = |it| map.lane_of(it).map(|lane| lane.gateway);
+    if let Some(apart) = volumes.iter().find(|it| gateway(it) != gateway(volumes[0])) {
+        let [one, other] = [volumes[0], apart].map(|it| match it.is_attached() {
+            true => format!("{} is on {}", it.spec.name, lookup::gateway_name(map, it)),
+            false => format!("{} is detached", it.spec.name),
+        });
+        return Err(ErrorKind::Conflict.because(format!(
+            "{one} and {other}. They share no instant unless one gateway has both, or both are detached. If \
+             their guest is migrating, try again afterwards"
+        )));
+    }
+    for volume in volumes {
+        let name = SnapshotName { volume: volume.spec.name.clone(), name: name.to_owned() };
         if lookup::snapshot(map, &name).is_ok() {
             return Err(snapshots::name_is_taken(&name));
         } else if volume.history.open_joint().is_some() {
@@ -116,5 +146,5 @@ fn members<'a>(
             return Err(ErrorKind::Conflict.because(why));
         }
     }
-    Ok(volumes)
+    Ok(())
 }

@@ -72,7 +72,10 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Evacuate { gateway, .. } | Request::RemoveGateway { gateway } => {
             vec![Topic::Gateway(GatewayId::named(gateway))]
         }
-        Request::Set { name, .. } => of_volume(map, name, &[Tenancy]),
+        Request::Set { name, settings } => {
+            let names = settings.scheduled_with.iter().chain([name]);
+            names.flat_map(|name| of_volume(map, name, &[Tenancy])).collect()
+        }
         Request::Project(request) => {
             let topics = |name| [Topic::name(name), Topic::Project(ProjectRecord::slot(name))];
             let is_new = matches!(request, ProjectRequest::Create(_));

@@ -31,6 +31,7 @@ pub mod rebuild;
 pub mod revocations;
 pub mod rivals;
 pub mod schedules;
+pub mod sets;
 pub mod slots;
 pub mod snapshots;
 pub mod spellings;

@@ -8,9 +8,9 @@ use holdfast_block::{LayerId, VolumeId};
 use super::lookup::Found;
 use super::tokens::Token;
 use super::usage::Contents;
-use super::{Step, checks, layers, lookup, projects, tenancy, trash, volumes};
+use super::{Step, checks, layers, lookup, projects, schedules, sets, tenancy, trash, volumes};
 use crate::api::{
-    Error, ErrorKind, ExportInfo, Listing, SnapshotInfo, SnapshotName, SnapshotState,
+    Error, ErrorKind, ExportInfo, Listing, Owners, SnapshotInfo, SnapshotName, SnapshotState,
 };
 use crate::fleet::View;
 use crate::mirror::{Edit, MIXTURE, Mirror, Record, Snapshot, SnapshotKind, Trashed, VolumeRecord};
@@ -28,18 +28,39 @@ const ROLLBACKS_REMEMBERED: usize = 256;
 pub fn create<'a>(
     map: &'a Mirror,
     new: &SnapshotName,
+    owners: &Owners,
     token: u64,
     unix_time: u64,
 ) -> Result<Step<Found<'a>>, Error> {
     checks::check_name(&new.name, "snapshot")?;
+    check_owners(map, owners, |volume| *volume == new.volume)?;
     if let Ok((volume, snapshot)) = lookup::snapshot(map, new) {
         return (snapshot.token == token)
             .then_some(Step::Done((volume, snapshot)))
             .ok_or_else(|| name_is_taken(new));
     }
     let mut volume = lookup::volume(map, &new.volume)?.clone();
-    take(map, &mut volume, &new.name, token, unix_time)?;
+    *take(map, &mut volume, &new.name, token, unix_time)?.owner =
+        owners.get(&new.volume).map(|it| it.as_str().into());
     Ok(Step::Edit(projects::save_within_quota(map, volume)?))
+}
+
+pub fn check_owners(
+    map: &Mirror,
+    owners: &Owners,
+    is_taken: impl Fn(&String) -> bool,
+) -> Result<(), Error> {
+    owners.iter().try_for_each(|(volume, owner)| {
+        checks::check_name(owner, "snapshot's owner")?;
+        if owner == schedules::OWNER {
+            Err(ErrorKind::Invalid.because(format!("the owner {owner:?} is kept for the managers")))
+        } else if !is_taken(volume) {
+            let why = format!("{volume:?} is given an owner, but gets no snapshot");
+            Err(ErrorKind::Invalid.because(why))
+        } else {
+            sets::check_is_release_4(map, "a snapshot can have an owner")
+        }
+    })
 }
 
 pub fn name_is_taken(name: &SnapshotName) -> Error {
@@ -85,6 +106,7 @@ fn add<'a>(
         shared_exports: Default::default(),
         trashed: None.into(),
         kind: Default::default(),
+        owner: None.into(),
     });
     Ok(volume.history.snapshots.last_mut().expect("just added"))
 }
@@ -329,6 +351,7 @@ fn describe_with(
         unix_time: snapshot.unix_time,
         state,
         instant: if let SnapshotKind::Joint(id) = *snapshot.kind { Some(id) } else { None },
+        owner: schedules::owner_of(snapshot).map(String::from),
         clones: readers()
             .filter(|it| it.trashed.is_none())
             .take(MOST_CLONES_NAMED)

@@ -6,7 +6,7 @@ use holdfast_block::VolumeId;
 use holdfast_format::Release;
 use holdfast_map::GatewayId;
 
-use super::{Step, checks, lookup, projects, volumes};
+use super::{Step, checks, lookup, projects, sets, volumes};
 use crate::api::{Error, ErrorKind, Labels, Listing, PAGE_ITEMS, VolumeSettings};
 use crate::fleet::View;
 use crate::mirror::{MIXED_LABEL, Record, Tenancy, VolumeRecord};
@@ -32,6 +32,7 @@ pub fn new(
         created_at,
         is_protected,
         backup_folders: Default::default(),
+        sets: Default::default(),
     })
 }
 
@@ -73,7 +74,8 @@ pub fn set<'a>(
         }
         *spec.serial = Some(serial.clone());
     }
-    if (&tenancy, &spec) == (&volume.tenancy, &volume.spec) {
+    let of_partners = sets::change(view, volume, &mut tenancy, settings)?;
+    if (&tenancy, &spec) == (&volume.tenancy, &volume.spec) && of_partners.0.is_empty() {
         return Ok(Step::Done(volume));
     }
     // As in a creation, swapping the counter keeps the project from being deleted meanwhile.
@@ -86,7 +88,7 @@ pub fn set<'a>(
     if moves {
         *next.history.birth = map.birth_to_keep(volume);
     }
-    Ok(Step::Edit(counter.and(projects::save_within_quota(map, next)?)))
+    Ok(Step::Edit(counter.and(projects::save_within_quota(map, next)?).and(of_partners)))
 }
 
 pub fn check_unprotected(volume: &VolumeRecord) -> Result<(), Error> {

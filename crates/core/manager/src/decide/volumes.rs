@@ -348,6 +348,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         unfinished: super::unfinished::state(view.map, volume),
         created_at: volume.tenancy.created_at,
         schedules: volume.tenancy.schedules.into(),
+        scheduled_with: super::sets::describe(view.map, volume),
         backup_folders: (view.map.active_release() >= Release::THREE)
             .then(|| volume.tenancy.backup_folders.to_vec()),
         protected: volume.tenancy.is_protected,

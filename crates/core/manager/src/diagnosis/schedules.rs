@@ -25,6 +25,7 @@ pub fn examine(view: View, status: &mut Status) {
         status.warn(
             format!("A scheduled snapshot is overdue for {}.", some("volume", &snapshots)),
             "See whether one is pending in `holdfast snapshot list`, or the project has reached its quota. \
+             Volumes that are scheduled together must be on one gateway, or all detached. \
              After `map rebuild --accept-missing`, bring back or remove the drives that were missing.",
         );
     }

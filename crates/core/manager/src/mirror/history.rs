@@ -86,6 +86,8 @@ pub struct Snapshot {
     pub kind: Since<2, SnapshotKind>,
     /// The exports that a second request has been given. Some may have ended.
     pub shared_exports: Since<3, Vec<VolumeId>>,
+    /// The program that took it for its own use, and will delete it.
+    pub owner: Since<4, Option<Box<str>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +98,7 @@ pub enum SnapshotKind {
     Unmet(Joint),
     /// It holds the same instant as all others with this id.
     Joint(u64),
-    /// The volume's schedule took it, and will delete it.
+    /// The volume's schedule took it alone, and will delete it. One that is joint says so in its owner.
     Scheduled,
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{Intent, Key, Locked, Mirror, Record, VolumeRecord};
-use crate::api::{Charge, DEFAULT_PROJECT, Labels, Quota, Schedules};
+use crate::api::{Charge, DEFAULT_PROJECT, Labels, PerSchedule, Quota, Schedules};
 
 const A_DAY_S: u64 = 24 * 3600;
 
@@ -39,6 +39,8 @@ pub struct Tenancy {
     pub is_protected: bool,
     /// Digests of the paths to which it has been backed up, oldest first.
     pub backup_folders: Since<3, Vec<u32>>,
+    /// For each schedule, all the volumes that were given it together, in order of id. Some may have left since.
+    pub sets: Since<4, PerSchedule<VolumeId>>,
 }
 
 impl Default for Tenancy {
@@ -51,6 +53,7 @@ impl Default for Tenancy {
             created_at: None,
             is_protected: false,
             backup_folders: Since::default(),
+            sets: Since::default(),
         }
     }
 }

@@ -13,7 +13,7 @@ const SIZE: u64 = 1 << 30;
 
 pub fn snapshot(name: &str) -> Request {
     let snapshot = SnapshotName { volume: "db".into(), name: name.into() };
-    Request::CreateSnapshot { snapshot, token: None, unix_time: 0 }
+    Request::CreateSnapshot { snapshot, owners: [].into(), token: None, unix_time: 0 }
 }
 
 #[track_caller]

@@ -249,7 +249,12 @@ fn a_clone_is_named_although_only_its_parent_is_in_the_group() {
     let mut world = World::healthy(3, 6, 6);
     let image = world.volume(0, create("image", 1 << 30, 1));
     let snapshot: SnapshotName = "image@gold".parse().unwrap();
-    let take = Request::CreateSnapshot { snapshot: snapshot.clone(), token: None, unix_time: 0 };
+    let take = Request::CreateSnapshot {
+        snapshot: snapshot.clone(),
+        owners: [].into(),
+        token: None,
+        unix_time: 0,
+    };
     world.call(0, take).unwrap();
     world.run(5);
     let clone = NewClone {

@@ -38,6 +38,7 @@ mod room;
 mod scale;
 mod schedules;
 mod server;
+mod sets;
 mod silences;
 mod slots;
 mod snapshots;

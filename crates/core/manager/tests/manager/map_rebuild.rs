@@ -666,7 +666,17 @@ fn every_volume_with_snapshots_can_be_changed_after_a_rebuild() {
         // With a page of snapshots it has two keys. A few have one, so that pairs start anywhere.
         if number % 40 != 0 {
             let snapshot = SnapshotName { volume: volume.clone(), name: "s".into() };
-            world.call(0, Request::CreateSnapshot { snapshot, token: None, unix_time: 0 }).unwrap();
+            world
+                .call(
+                    0,
+                    Request::CreateSnapshot {
+                        snapshot,
+                        owners: [].into(),
+                        token: None,
+                        unix_time: 0,
+                    },
+                )
+                .unwrap();
         }
         volumes.push(volume);
     }

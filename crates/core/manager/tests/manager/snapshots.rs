@@ -17,7 +17,12 @@ fn named(name: &str) -> SnapshotName {
 }
 
 pub fn take(name: &str) -> Request {
-    Request::CreateSnapshot { snapshot: named(name), token: Some(1), unix_time: 0 }
+    Request::CreateSnapshot {
+        snapshot: named(name),
+        owners: [].into(),
+        token: Some(1),
+        unix_time: 0,
+    }
 }
 
 pub fn delete(name: &str) -> Request {
@@ -315,7 +320,13 @@ fn a_volume_does_not_grow_while_a_snapshot_across_disks_waits_for_its_instant() 
     start(&mut world, 0, "a", 1);
     let attach_log = Request::Attach { name: "log".into(), how: Default::default() };
     let (snapshot, with) = ("db@both".parse().unwrap(), vec!["log".into()]);
-    let both = Request::CreateJointSnapshot { snapshot, with, token: None, unix_time: 0 };
+    let both = Request::CreateJointSnapshot {
+        snapshot,
+        with,
+        owners: [].into(),
+        token: None,
+        unix_time: 0,
+    };
     run(&mut world, [create("log", 1 << 20, 9), attach("a", false), attach_log, both]);
     let grow = Request::Resize { name: "db".into(), size_bytes: 4 << 30 };
     assert_eq!(world.call(0, grow.clone()).unwrap_err().kind, ErrorKind::Conflict);

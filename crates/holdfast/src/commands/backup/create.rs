@@ -2,106 +2,245 @@
 //!
 //! Invariant: an increment is made only against the very snapshot that the newest backup is a copy of.
 //! Names can pass to other snapshots, so each is checked by its id once the connections are open.
+//! Several volumes are copied from one joint snapshot, or not at all.
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use holdfast_backup::disk::{Pipeline, Reader, lost_range};
-use holdfast_backup::{Backup, Key, Origin, Repository, Upload, stream};
-use holdfast_manager::api::{SnapshotInfo, VolumeInfo};
+use holdfast_backup::{Backup, Key, Member, Origin, Repository, Series, Together, Upload, stream};
+use holdfast_manager::api::{SnapshotInfo, SnapshotName, VolumeInfo};
 use holdfast_nbd::{BASE_ALLOCATION, DIRTY_BITMAP};
 
 use super::gateway::{Gateway, connect, read_whole};
-use super::source::{STREAM_TAG, Source};
+use super::source::{STREAM_TAG, Source, with_new_snapshots};
 use super::{Named, Settings, folders, progress};
 use crate::listing::binary_stdout;
 use crate::units::format_size;
 
-#[derive(Clone, Copy)]
-pub enum Order<'a> {
-    Now,
-    Snapshot(&'a str),
-    /// As the volume is now, unless this period has had its backup. The function says when the period ends.
-    Scheduled(&'a dyn Fn() -> u64),
+/// What is asked of one volume. Either all the orders of a command name a snapshot, or none does.
+pub struct Order {
+    pub volume: VolumeInfo,
+    pub snapshot: Option<SnapshotInfo>,
+    pub full: bool,
 }
 
+impl Order {
+    /// Refuses any that cannot be of one instant, before anything is written.
+    pub fn all(gateway: &Gateway, named: &[Named], full: bool) -> Result<Vec<Self>> {
+        Named::check_are_distinct(named)?;
+        let order = |Named { volume, name }: &Named| {
+            let name = name.clone().map(|name| SnapshotName { volume: volume.clone(), name });
+            let volume = gateway.client.show(volume)?;
+            let snapshot = name.map(|it| gateway.client.about(&volume).show_snapshot(&it));
+            anyhow::Ok(Self { volume, snapshot: snapshot.transpose()?, full })
+        };
+        let orders = named.iter().map(order).collect::<Result<Vec<_>>>()?;
+        let first = &orders[0];
+        for other in &orders[1..] {
+            let (one, another) = (&first.volume.name, &other.volume.name);
+            ensure!(
+                first.volume.project == other.volume.project,
+                "{one} and {another} are in different projects, so they cannot be backed up together"
+            );
+            match (&first.snapshot, &other.snapshot) {
+                (None, None) => {}
+                (Some(a), Some(b)) => ensure!(
+                    a.instant.is_some() && a.instant == b.instant,
+                    "{one}@{} and {another}@{} do not hold one instant. Take them in one `holdfast snapshot \
+                     create`, or name only the volumes",
+                    a.name,
+                    b.name
+                ),
+                _ => bail!("name a snapshot of both {one} and {another}, or of neither"),
+            }
+        }
+        Ok(orders)
+    }
+}
+
+/// Gives the backups in the same order. If a schedule asks for them, `period_end` says when the present period ends,
+/// and those that it has had already will do.
 pub fn run(
     repository: &Repository,
     gateway: &Gateway,
-    volume: &VolumeInfo,
-    order: Order,
-    mut full: bool,
-) -> Result<Backup> {
-    let series = repository.series(&volume.name)?;
-    let source = Source::new(gateway, volume.clone(), &series.tag()?)?;
-    folders::record(repository, &source.client, volume)?;
-    let chosen = match order {
-        Order::Snapshot(name) => Some(source.client.show_snapshot(&source.name(name))?),
-        Order::Now | Order::Scheduled(_) => None,
-    };
-    let period_end = || if let Order::Scheduled(end) = order { Some(end()) } else { None };
+    orders: &[Order],
+    period_end: Option<&dyn Fn() -> u64>,
+) -> Result<Vec<Backup>> {
+    let member = |it: &Order| Member { name: it.volume.name.clone(), id: it.volume.id.0 };
+    let members = Vec::from_iter(orders.iter().map(member));
+    let new = |order| Plan::new(repository, gateway, order, &members);
+    let mut plans = orders.iter().map(new).collect::<Result<Vec<_>>>()?;
+    plans.iter_mut().try_for_each(Plan::resume)?;
+    plans.iter_mut().filter(|it| it.made.is_none()).try_for_each(Plan::survey)?;
 
-    // An unfinished backup, and the range that its snapshot has lost. It stays until a new snapshot has that.
-    let mut stuck = None;
-    if let Some(upload) = series.unfinished()?
-        && chosen.as_ref().is_none_or(|it| source.is_origin(it, upload.origin()))
-        && !(full && upload.base().is_some())
-        && source.can_feed(&upload)?
-    {
-        eprintln!("Resuming the backup of {}", source.name(&upload.origin().snapshot));
-        match source.copy(&upload) {
-            outcome if chosen.is_some() => return outcome,
-            Ok(_) => full = false,
-            Err(error) => stuck = Some((upload, lost_range(&error).ok_or(error)?)),
-        }
+    let period_end = || period_end.map(|end| end());
+    let is_period_served = period_end().is_some_and(|end| is_served(&plans, end));
+    for plan in plans.iter_mut().filter(|it| it.made.is_none()) {
+        plan.tidy(is_period_served);
     }
 
-    // These are listed first, so one that another command has backed up meanwhile is seen to be needed.
-    let snapshots = source.snapshots()?;
-    let newest = series.backups()?.pop();
-    if let Some(newest) = &newest {
-        source.check_successor(&newest.origin, chosen.as_ref())?;
-        if !full && source.is_volume_of(&newest.origin) {
-            if let Some(flaw) = series.flaw_as_a_base(newest)? {
-                eprintln!("This backup of {} is full, because {flaw}", volume.name);
-                full = true;
-            } else if chosen.as_ref().is_some_and(|it| source.is_origin(it, &newest.origin))
-                || period_end().is_some_and(|it| newest.origin.period_end() == Some(it))
-            {
-                let snapshot = source.name(&newest.origin.snapshot);
-                eprintln!("{snapshot} is already backed up as {}@{}", volume.name, newest.name());
-                source.discard_before(&newest.origin, &snapshots);
-                return Ok(newest.clone());
+    let mut open = Vec::from_iter(plans.iter_mut().filter(|it| it.made.is_none()));
+    // All enter their catalogs before any is copied, so that a repeat can finish the same instant.
+    let begin = |snapshots: Vec<SnapshotInfo>| {
+        let end = period_end();
+        open.iter().zip(snapshots).map(|(plan, it)| plan.begin(it, end)).collect::<Result<Vec<_>>>()
+    };
+    let uploads = match open.iter().map(|it| it.chosen.cloned()).collect() {
+        Some(chosen) => begin(chosen)?,
+        None => with_new_snapshots(&Vec::from_iter(open.iter().map(|it| &it.source)), begin)?,
+    };
+    for (plan, upload) in open.iter_mut().zip(uploads) {
+        plan.source.recorded.push(upload.origin().clone());
+        plan.made = Some(plan.source.copy(&upload)?);
+    }
+    Ok(plans.into_iter().map(|it| it.made.expect("each has been made")).collect())
+}
+
+/// Whether the newest backups are of that period, and of one instant.
+fn is_served(plans: &[Plan], period_end: u64) -> bool {
+    let newest = plans.iter().map(|it| it.reusable().map(|it| &it.origin));
+    newest.collect::<Option<Vec<_>>>().is_some_and(|all| {
+        all[0].period_end() == Some(period_end)
+            && all[1..].iter().all(|it| it.is_same_instant(all[0]))
+    })
+}
+
+/// One volume's part in a command.
+struct Plan<'a> {
+    series: Series<'a>,
+    source: Source<'a>,
+    members: &'a [Member],
+    chosen: Option<&'a SnapshotInfo>,
+    full: bool,
+    /// An unfinished backup, and the range that its snapshot has lost. It stays until a new snapshot has that.
+    stuck: Option<(Upload<'a>, Range<u64>)>,
+    snapshots: Vec<SnapshotInfo>,
+    newest: Option<Backup>,
+    made: Option<Backup>,
+}
+
+impl<'a> Plan<'a> {
+    fn new(
+        repository: &'a Repository,
+        gateway: &'a Gateway,
+        Order { volume, snapshot, full }: &'a Order,
+        members: &'a [Member],
+    ) -> Result<Self> {
+        let series = repository.series(&volume.name)?;
+        let mut source = Source::new(gateway, volume.clone(), &series.tag()?)?;
+        folders::record(repository, &source.client, volume)?;
+        source.recorded = series.origins()?;
+        let (chosen, full, snapshots) = (snapshot.as_ref(), *full, Vec::new());
+        Ok(Self {
+            series,
+            source,
+            members,
+            chosen,
+            full,
+            stuck: None,
+            snapshots,
+            newest: None,
+            made: None,
+        })
+    }
+
+    /// Whether it names all the volumes that this command's backups would.
+    fn names_the_partners(&self, origin: &Origin) -> bool {
+        let partners = origin.partners();
+        self.members.iter().all(|it| it.id == self.source.volume.id.0 || partners.contains(it))
+    }
+
+    fn is_chosen(&self, origin: &Origin) -> bool {
+        self.chosen.is_some_and(|it| self.source.is_origin(it, origin))
+    }
+
+    fn resume(&mut self) -> Result<()> {
+        let source = &self.source;
+        if let Some(upload) = self.series.unfinished()?
+            && (self.chosen.is_none()
+                || (self.is_chosen(upload.origin()) && self.names_the_partners(upload.origin())))
+            && !(self.full && upload.base().is_some())
+            && source.can_feed(&upload)?
+        {
+            eprintln!("Resuming the backup of {}", source.name(&upload.origin().snapshot));
+            match source.copy(&upload) {
+                outcome if self.chosen.is_some() => self.made = Some(outcome?),
+                Ok(_) => self.full = false,
+                Err(error) => self.stuck = Some((upload, lost_range(&error).ok_or(error)?)),
             }
         }
+        Ok(())
     }
-    let is_needed = |it: &SnapshotInfo| {
-        chosen.as_ref().is_some_and(|chosen| chosen.id == it.id)
-            || stuck.as_ref().is_some_and(|(upload, _)| source.is_origin(it, upload.origin()))
-            || newest.as_ref().is_some_and(|newest| source.is_origin(it, &newest.origin))
-    };
-    source.discard_own(snapshots.iter().filter(|it| !is_needed(it)));
 
-    let begin = |snapshot: SnapshotInfo| {
-        if let Some((_, lost)) = stuck {
-            source.check_is_rewritten(&snapshot, lost)?;
+    fn survey(&mut self) -> Result<()> {
+        // These are listed first, so one that another command has backed up meanwhile is seen to be needed.
+        self.snapshots = self.source.snapshots()?;
+        self.newest = self.series.backups()?.pop();
+        let Some(newest) = &self.newest else { return Ok(()) };
+        self.source.recorded.push(newest.origin.clone());
+        self.source.check_successor(&newest.origin, self.chosen)?;
+        if !self.full
+            && self.source.is_volume_of(&newest.origin)
+            && let Some(flaw) = self.series.flaw_as_a_base(newest)?
+        {
+            eprintln!("This backup of {} is full, because {flaw}", self.source.volume.name);
+            self.full = true;
         }
-        let base = match newest.filter(|it| !full && it.origin.size_bytes <= snapshot.size_bytes) {
+        Ok(())
+    }
+
+    /// The newest backup, if it may stand for a new one of the same snapshot or period.
+    fn reusable(&self) -> Option<&Backup> {
+        self.newest.as_ref().filter(|it| {
+            !self.full
+                && self.source.is_volume_of(&it.origin)
+                && self.names_the_partners(&it.origin)
+        })
+    }
+
+    /// Sees whether its backup exists, and deletes the snapshots that are no longer needed.
+    fn tidy(&mut self, is_period_served: bool) {
+        let source = &self.source;
+        let made = self.reusable().filter(|it| is_period_served || self.is_chosen(&it.origin));
+        if let Some(made) = made.cloned() {
+            let snapshot = source.name(&made.origin.snapshot);
+            eprintln!("{snapshot} is already backed up as {}@{}", snapshot.volume, made.name());
+            source.discard_before(&made.origin, &self.snapshots);
+            self.made = Some(made);
+            return;
+        }
+        let is_needed = |it: &SnapshotInfo| {
+            self.chosen.is_some_and(|chosen| chosen.id == it.id)
+                || self.stuck.as_ref().is_some_and(|stuck| source.is_origin(it, stuck.0.origin()))
+                || self.newest.as_ref().is_some_and(|newest| source.is_origin(it, &newest.origin))
+        };
+        source.discard_own(self.snapshots.iter().filter(|it| !is_needed(it)));
+    }
+
+    fn begin(&self, snapshot: SnapshotInfo, period_end: Option<u64>) -> Result<Upload<'a>> {
+        let source = &self.source;
+        if let Some((_, lost)) = &self.stuck {
+            source.check_is_rewritten(&snapshot, lost.clone())?;
+        }
+        let is_a_base = |Backup { origin, .. }: &&Backup| {
+            !self.full && origin.size_bytes <= snapshot.size_bytes && !self.is_chosen(origin)
+        };
+        let base = match self.newest.as_ref().filter(is_a_base) {
             Some(newest) if !source.has(&newest.origin)? => {
                 eprintln!(
                     "{} lacks the snapshot of its last backup, so this one is full",
-                    volume.name
+                    source.volume.name
                 );
                 None
             }
             newest => newest,
         };
-        series.begin(source.origin(snapshot)?.with_period_end(period_end()), base.as_ref())
-    };
-    source.copy(&match chosen {
-        Some(snapshot) => begin(snapshot)?,
-        None => source.with_new_snapshot(begin)?,
-    })
+        let together =
+            snapshot.instant.map(|instant| Together { instant, members: self.members.into() });
+        let origin = source.origin(snapshot)?.with_period_end(period_end).with_together(together);
+        self.series.begin(origin.with_own_snapshot(self.chosen.is_none()), base)
+    }
 }
 
 /// To standard output. Nothing can build on such a backup, so the snapshot that was taken for it goes.
@@ -120,7 +259,9 @@ pub fn send(key: Option<&Key>, gateway: &Gateway, named: &Named) -> Result<()> {
         Some(name) => send(source.client.show_snapshot(&source.name(name))?)?,
         None => {
             source.discard_unread()?;
-            source.with_new_snapshot(|it| send(it.clone()).inspect(|_| source.discard(&it.name)))?
+            with_new_snapshots(&[&source], |taken| {
+                send(taken[0].clone()).inspect(|_| source.discard(&taken[0]))
+            })?
         }
     };
     eprintln!("Backed up {}: {} in all", named.volume, format_size(sent));

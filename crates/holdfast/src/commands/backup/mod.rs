@@ -4,9 +4,11 @@ mod create;
 mod due;
 mod folders;
 mod gateway;
+mod project;
 mod restore;
 mod settings;
 mod source;
+mod together;
 
 use std::cell::Cell;
 use std::io::IsTerminal;
@@ -15,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use holdfast_backup::{Backup, Key, Repository, Retention};
 use holdfast_manager::api::Listing;
@@ -26,10 +28,14 @@ use serde_json::{Value, json};
 
 use self::create::Order;
 use self::settings::Settings;
+use self::together::Restorer;
+use super::schedule::Kind;
 use crate::listing::{print_json, print_table};
 use crate::units::{format_size, parse_duration};
 
 const LOG_PROGRESS_EVERY: Duration = Duration::from_secs(10);
+const ONE_THROUGH_A_PIPE: &str = "a pipe carries one volume. For several at one instant, use a folder or S3, or take \
+    a joint snapshot with `holdfast snapshot create` and send each VOLUME@SNAPSHOT";
 
 #[derive(clap::Args)]
 #[command(after_help = "A URL is file:///DIR or s3://BUCKET/PREFIX. S3 takes AWS_ACCESS_KEY_ID, \
@@ -52,8 +58,9 @@ enum Action {
     /// A volume keeps the snapshot that was taken for its last backup, so that the next can be an
     /// increment. A backup that was cut off is finished first.
     Create {
-        #[arg(value_name = "VOLUME[@SNAPSHOT]")]
-        source: Named,
+        /// Several, such as all the disks of one guest, are copied as they were at one instant.
+        #[arg(value_name = "VOLUME[@SNAPSHOT]", required = true)]
+        sources: Vec<Named>,
         /// file:///DIR, s3://BUCKET/PREFIX, or - for a full backup on standard output
         #[arg(long, value_name = "URL", env = "HOLDFAST_BACKUP_URL")]
         to: String,
@@ -66,7 +73,7 @@ enum Action {
         #[command(flatten)]
         gateway: gateway::Args,
     },
-    /// Say how often `run` is to back a volume up, and how many of its backups stay.
+    /// Say how often `run` is to back a volume up, or several at one instant, and how many backups stay.
     Schedule(super::schedule::Args),
     /// Make and prune the scheduled backups that are due. Run it every few minutes.
     Run {
@@ -88,11 +95,29 @@ enum Action {
     /// Make a new volume from a backup. It gets its name only once it is whole.
     ///
     /// Repeat it to resume one that was cut off. With `--from -` it reads what `create --to -` wrote.
+    #[command(
+        override_usage = "holdfast backup restore [OPTIONS] --from <URL> <VOLUME[@BACKUP]> <NEW>
+       holdfast backup restore [OPTIONS] --from <URL> --together <VOLUME[@BACKUP]>...
+       holdfast backup restore [OPTIONS] --from <URL> --all-of <PROJECT>"
+    )]
+    #[command(group = clap::ArgGroup::new("several").args(["together", "all_of"]))]
     Restore {
-        /// A backup's name or its snapshot's may follow the volume's. [default: the newest]
-        #[arg(value_name = "VOLUME[@BACKUP]")]
-        backup: Named,
-        new: String,
+        /// A backup's name or its snapshot's may follow the volume's [default: the newest]. Without --together, the
+        /// second name is the new volume's.
+        #[arg(value_name = "VOLUME[@BACKUP]", required_unless_present = "all_of")]
+        names: Vec<String>,
+        /// Restore these volumes from one instant that all of them have. One alone brings all that it was backed up with.
+        #[arg(long)]
+        together: bool,
+        /// Restore every volume that this project had, and each set together. Give its name or its id.
+        #[arg(long, value_name = "PROJECT", conflicts_with = "names")]
+        all_of: Option<String>,
+        /// With those two, the new volumes get the old names, and this after each.
+        #[arg(long, requires = "several", allow_hyphen_values = true)]
+        suffix: Option<String>,
+        /// With --all-of, how many volumes or sets to restore at once.
+        #[arg(long, value_name = "COUNT", default_value = "4")]
+        jobs: NonZeroUsize,
         #[command(flatten)]
         place: Place,
         /// [default: the project that it was in]
@@ -117,7 +142,8 @@ enum Action {
     },
     /// Remove the backups, of one volume or of each, that no rule keeps. Every rule keeps the newest.
     ///
-    /// It removes none of a volume's backups if that would leave a damaged one in place of a sound one.
+    /// It removes none of a volume's backups if that would leave a damaged one in place of a sound one. Volumes that
+    /// were backed up together keep their instants in common.
     Prune {
         volume: Option<String>,
         #[command(flatten)]
@@ -127,6 +153,9 @@ enum Action {
         /// Only say which would go.
         #[arg(long)]
         dry_run: bool,
+        /// Let --forget, --forget-volume-of or --keep-none remove the last instant that the volume has in common with others.
+        #[arg(long, requires = "volume", conflicts_with_all = ["keep_last", "keep_within", "keep_daily", "keep_weekly"])]
+        break_set: bool,
     },
     /// Write a new key. Keep a copy outside the cluster: without it, nobody can restore.
     Keygen { file: PathBuf },
@@ -174,6 +203,16 @@ struct Named {
     name: Option<String>,
 }
 
+impl Named {
+    fn check_are_distinct(all: &[Self]) -> Result<()> {
+        let mut met = std::collections::HashSet::new();
+        match all.iter().find(|it| !met.insert(&it.volume)) {
+            Some(again) => bail!("{} is named twice", again.volume),
+            None => Ok(()),
+        }
+    }
+}
+
 impl FromStr for Named {
     type Err = std::convert::Infallible;
 
@@ -193,44 +232,85 @@ pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Res
         Repository::open(url, key()?)
     };
     match action {
-        Action::Create { source, to, gateway, .. } if to == "-" => {
+        Action::Create { sources, to, gateway, .. } if to == "-" => {
             ensure!(!json, "the backup goes to standard output, so JSON cannot");
-            create::send(key()?.as_ref(), &gateway.find(cluster)?, &source)
+            ensure!(sources.len() == 1, ONE_THROUGH_A_PIPE);
+            create::send(key()?.as_ref(), &gateway.find(cluster)?, &sources[0])
         }
-        Action::Create { source, to, full, new_folder, gateway } => {
+        Action::Create { sources, to, full, new_folder, gateway } => {
             let (repository, gateway) = (open(&to)?, gateway.find(cluster)?);
-            let volume = gateway.client.show(&source.volume)?;
+            let orders = Order::all(&gateway, &sources, full)?;
             if !new_folder {
                 folders::check_is_mounted(&repository, &gateway.client)?;
             }
-            let order = source.name.as_deref().map_or(Order::Now, Order::Snapshot);
-            let backup = create::run(&repository, &gateway, &volume, order, full)?;
-            if json { print_json(&describe(&source.volume, &backup)) } else { Ok(()) }
+            warn_of_absent_partners(&orders);
+            let backups = create::run(&repository, &gateway, &orders, None)?;
+            let made = sources.iter().zip(&backups).map(|(it, made)| describe(&it.volume, made));
+            match &Vec::from_iter(made)[..] {
+                _ if !json => Ok(()),
+                [one] => print_json(one),
+                several => print_json(&several),
+            }
         }
         Action::Schedule(args) => {
-            args.set(&Client::new(&ClusterFile::find(cluster)?), json, |it| &mut it.backup_schedule)
+            args.set(&Client::new(&ClusterFile::find(cluster)?), json, Kind::Backups)
         }
         Action::Run { to, project, labels, jobs, gateway } => {
             let listing = Listing { project, labels, ..Listing::default() };
             due::run(&open(&to)?, &gateway.find(cluster)?, &listing, jobs, json)
         }
-        Action::Restore { backup, new, place, project, gateway } => {
-            let target = restore::Target { gateway: &gateway.find(cluster)?, name: new, project };
+        Action::Restore {
+            names, together: false, all_of: None, place, project, gateway, ..
+        } => {
+            let [backup, new] = &names[..] else {
+                bail!(
+                    "give one volume and the new volume's name. To restore several at one instant, give --together"
+                );
+            };
+            let (gateway, backup, name) = (&gateway.find(cluster)?, backup.parse()?, new.clone());
             let volume = match &place.from[..] {
-                "-" => target.restore_stream(key()?.as_ref(), &backup)?,
-                url => target.restore(&open(url)?, &backup)?,
+                "-" => restore::Target { gateway, name, project }
+                    .restore_stream(key()?.as_ref(), &backup)?,
+                url => {
+                    Restorer { repository: &open(url)?, gateway, project, suffix: String::new() }
+                        .alone(&backup, name)?
+                }
             };
             if json { print_json(&volume) } else { Ok(()) }
         }
+        Action::Restore { names, all_of, suffix, jobs, place, project, gateway, .. } => {
+            ensure!(place.from != "-", ONE_THROUGH_A_PIPE);
+            let (repository, gateway) = (&open(&place.from)?, &gateway.find(cluster)?);
+            let restorer =
+                Restorer { repository, gateway, project, suffix: suffix.unwrap_or_default() };
+            let named = names.iter().map(|it| it.parse()).collect::<Result<Vec<_>, _>>()?;
+            let (volumes, outcome) = match all_of {
+                Some(project) => restorer.all_of(&project, jobs),
+                None => (restorer.together(&named)?, Ok(())),
+            };
+            if json { print_json(&volumes).and(outcome) } else { outcome }
+        }
         Action::List { volume, place } => list(&open(&place.from)?, volume, json),
         Action::Verify { backup, place } => verify(&open(&place.from)?, backup, json),
-        Action::Prune { volume, place, keep, dry_run } => {
-            prune(&open(&place.from)?, volume, &keep, dry_run, json)
+        Action::Prune { volume, place, keep, dry_run, break_set } => {
+            prune(&open(&place.from)?, volume, &keep, break_set, dry_run, json)
         }
         Action::Keygen { file } => {
             Key::create(&file)?;
             eprintln!("Wrote {}. Keep a copy outside the cluster.", file.display());
             Ok(())
+        }
+    }
+}
+
+fn warn_of_absent_partners(orders: &[Order]) {
+    for Order { volume, .. } in orders {
+        let partners = volume.scheduled_with.iter().flat_map(|it| &it.backups);
+        for absent in partners.filter(|name| orders.iter().all(|it| it.volume.name != **name)) {
+            eprintln!(
+                "warning: {} is scheduled together with {absent}, which this backup leaves out",
+                volume.name
+            );
         }
     }
 }
@@ -245,6 +325,8 @@ fn describe(volume: &str, backup: &Backup) -> Value {
         "project": Settings::of(origin).ok().map(|it| it.project),
         "project_id": Settings::of(origin).ok().and_then(|it| it.project_id),
         "snapshot": origin.snapshot,
+        "instant": origin.together().map(|it| it.instant),
+        "with": Vec::from_iter(origin.partners().into_iter().map(|it| it.name)),
         "unix_time": origin.unix_time,
         "size_bytes": origin.size_bytes,
         "full": backup.is_full,
@@ -270,19 +352,35 @@ fn for_each(
 }
 
 fn list(repository: &Repository, volume: Option<String>, json: bool) -> Result<()> {
-    let mut all = Vec::new();
+    let (mut all, mut sets) = (Vec::new(), repository.sets());
     let outcome = for_each(repository, volume, |volume| {
-        all.extend(
-            repository.series(volume)?.backups()?.into_iter().map(|it| (volume.to_owned(), it)),
-        );
+        for backup in sets.backups(volume)? {
+            // A partner's catalog that cannot be read must not hide this volume's backups.
+            all.push((volume.to_owned(), sets.missing(&backup).ok(), backup));
+        }
         Ok(())
     });
     if json {
-        return print_json(&Vec::from_iter(all.iter().map(|it| describe(&it.0, &it.1))))
-            .and(outcome);
+        let described = all.iter().map(|(volume, missing, backup)| {
+            let mut described = describe(volume, backup);
+            if !backup.origin.partners().is_empty() {
+                described["missing"] = missing.clone().into();
+            }
+            described
+        });
+        return print_json(&Vec::from_iter(described)).and(outcome);
     }
-    let heading = ["NAME", "PROJECT", "TAKEN", "SIZE", "KIND", "DATA", "STORED"].map(String::from);
-    let rows = all.iter().map(|(volume, backup)| {
+    let heading = [
+        "NAME", "PROJECT", "TAKEN", "SIZE", "KIND", "DATA", "STORED", "SNAPSHOT", "INSTANT", "WITH",
+    ];
+    let heading = heading.map(String::from);
+    let rows = all.iter().map(|(volume, missing, backup)| {
+        let partner = |name: String| match missing {
+            None => name + "(unknown)",
+            Some(missing) if missing.contains(&name) => name + "(missing)",
+            Some(_) => name,
+        };
+        let with = Vec::from_iter(backup.origin.partners().into_iter().map(|it| partner(it.name)));
         [
             format!("{volume}@{}", backup.name()),
             Settings::of(&backup.origin).map(|it| it.project).unwrap_or_default(),
@@ -291,6 +389,9 @@ fn list(repository: &Repository, volume: Option<String>, json: bool) -> Result<(
             if backup.is_full { "full" } else { "increment" }.to_owned(),
             format_size(backup.data_bytes),
             format_size(backup.stored_bytes),
+            backup.origin.snapshot.clone(),
+            backup.origin.together().map_or("-".to_owned(), |it| it.instant.to_string()),
+            if with.is_empty() { "-".to_owned() } else { with.join(",") },
         ]
     });
     print_table([heading].into_iter().chain(rows)).and(outcome)
@@ -342,6 +443,7 @@ fn prune(
     repository: &Repository,
     volume: Option<String>,
     keep: &Keep,
+    break_set: bool,
     dry_run: bool,
     json: bool,
 ) -> Result<()> {
@@ -360,14 +462,39 @@ fn prune(
             return Ok(());
         }
         has_any = true;
-        let backups = series.backups()?;
-        let doomed = match &keep.forget_volume_of {
-            Some(name) => series.of_same_volume_as(name)?,
+        let (backups, mut sets) = (series.backups()?, repository.sets());
+        let named = match &keep.forget_volume_of {
+            Some(name) => Some(series.of_same_volume_as(name)?),
             None if !keep.forget.is_empty() => {
-                keep.forget.iter().map(|it| series.find(Some(it))).collect::<Result<_>>()?
+                Some(keep.forget.iter().map(|it| series.find(Some(it))).collect::<Result<_>>()?)
             }
-            None if keep.keep_none => backups,
-            None => retention.expired(&backups),
+            None => keep.keep_none.then(|| backups.clone()),
+        };
+        let doomed = match named {
+            Some(doomed) if break_set => doomed,
+            Some(doomed) => {
+                let partners = sets.stranded(&backups, &doomed)?.join(" and ");
+                ensure!(
+                    partners.is_empty(),
+                    "that would remove the last instant that {volume} has in common with {partners}. Back them up \
+                     together first, or give --break-set"
+                );
+                doomed
+            }
+            None => {
+                let expired = sets.expired(&retention, &backups)?;
+                for kept in retention.expired(&backups).iter().filter(|it| !expired.contains(it)) {
+                    let partners = Settings::belongs_with(&kept.origin).join(" and ");
+                    eprintln!(
+                        "{volume}@{} stays, as an instant in common with {partners}",
+                        kept.name()
+                    );
+                }
+                if !dry_run {
+                    sets.check_partners_can_do_without(&expired)?;
+                }
+                expired
+            }
         };
         if dry_run {
             doomed.iter().for_each(|it| eprintln!("Would remove {volume}@{}", it.name()));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use holdfast_backup::disk::Pipeline;
 use holdfast_backup::stream::Stream;
-use holdfast_backup::{Key, Origin, Repository, is_damage};
+use holdfast_backup::{Backup, Key, Origin, Repository, is_damage};
 use holdfast_manager::api::{NewVolume, Unfinished, VolumeInfo, VolumeSettings, import_name};
 use holdfast_map::RateLimits;
 use holdfast_nbd::BASE_ALLOCATION;
@@ -23,22 +23,40 @@ const MARK_LABEL: &str = "holdfast/restored";
 /// A mark costs a flush and a change to the map, so the time between two doubles up to the second.
 const MARK_PERIODS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
+/// A member of a set has this in place of its own labels, until all have their names. See [`Pin`].
+const PIN_LABEL: &str = "holdfast/restoring-together";
+
 pub struct Target<'a> {
     pub gateway: &'a Gateway,
     pub name: String,
     pub project: Option<String>,
 }
 
+/// What a member of a set has been filled from, and in which of its generations.
+pub struct Pin {
+    pub backup: String,
+    pub generation: u64,
+}
+
+impl Pin {
+    pub fn on(volume: &VolumeInfo) -> Option<Self> {
+        let (backup, generation) = volume.labels.get(PIN_LABEL)?.split_once(' ')?;
+        Some(Self { backup: backup.to_owned(), generation: generation.parse().ok()? })
+    }
+}
+
 impl Target<'_> {
-    pub fn restore(&self, repository: &Repository, named: &Named) -> Result<VolumeInfo> {
-        let Gateway { client, timeout, cluster } = self.gateway;
-        let series = repository.series(&named.volume)?;
-        let backup = match &named.name {
-            Some(name) => series.find(Some(name))?,
-            None => series.newest_for(&cluster.id.to_string())?,
-        };
-        let (from, new) =
-            (format!("{}@{}", named.volume, backup.name()), self.blank(&backup.origin)?);
+    /// For a member of a set, `rest` restores the members that follow. This one gets its name only after that, and its
+    /// labels only by [`Self::give_labels`].
+    pub fn restore(
+        &self,
+        repository: &Repository,
+        (source, backup): (&str, &Backup),
+        rest: Option<&dyn Fn() -> Result<()>>,
+    ) -> Result<VolumeInfo> {
+        let Gateway { client, timeout, .. } = self.gateway;
+        let series = repository.series(source)?;
+        let (from, new) = (format!("{source}@{}", backup.name()), self.blank(&backup.origin)?);
         let unfinished = import_name(&self.name)?;
         // Managers of release 2 tell of a loss only so.
         let has_no_loss = || {
@@ -62,25 +80,39 @@ impl Target<'_> {
         };
         let copy = |opening: &Opening| {
             let (mut disk, progress) = (self.open(opening)?, progress(format!("restoring {from}")));
-            let (mut marked_at, mut period) = (Instant::now(), MARK_PERIODS[0]);
+            let (mut marked_at, mut period, mut reached) = (Instant::now(), MARK_PERIODS[0], None);
             series.resume(
-                &backup,
+                backup,
                 volume.labels.get(MARK_LABEL).map(String::as_str),
                 |pieces, mark| {
                     pieces
                         .into_iter()
                         .try_for_each(|it| it.write_with(|at, data| disk.write(at, data)))?;
                     progress(mark.parts_done, mark.parts);
+                    reached = Some(mark.to_string());
                     if marked_at.elapsed() >= period {
                         disk.save()?;
-                        self.label(&volume, [(MARK_LABEL.into(), Some(mark.to_string()))])?;
+                        self.label(&volume, [(MARK_LABEL.into(), reached.clone())])?;
                         (marked_at, period) = (Instant::now(), (period * 2).min(MARK_PERIODS[1]));
                     }
                     Ok(())
                 },
             )?;
+            let Some(rest) = rest else {
+                disk.flush()?;
+                self.give_limits(&volume, &backup.origin)?;
+                return self.give_labels(&volume, &backup.origin).map(drop);
+            };
+            // The connection stays, which shows other commands that this one is still at work.
+            disk.save()?;
+            if reached.is_some() {
+                self.label(&volume, [(MARK_LABEL.into(), reached)])?;
+            }
+            rest()?;
             disk.flush()?;
-            self.give_settings(&volume, &backup.origin)
+            self.give_limits(&volume, &backup.origin)?;
+            let pin = format!("{from} {}", opening.volume.generation);
+            self.label(&volume, [(PIN_LABEL.into(), Some(pin))]).map(drop)
         };
         let is_worth_keeping =
             |why: &anyhow::Error| !is_damage(why) && !matches!(resumable(), Ok(None));
@@ -105,13 +137,14 @@ impl Target<'_> {
                 disk.write(at, data)
             })?;
             disk.flush()?;
-            self.give_settings(&opening.volume, &origin)
+            self.give_limits(&opening.volume, &origin)?;
+            self.give_labels(&opening.volume, &origin).map(drop)
         })?;
         announce(&from, &volume);
         Ok(volume)
     }
 
-    fn blank(&self, origin: &Origin) -> Result<NewVolume> {
+    pub fn blank(&self, origin: &Origin) -> Result<NewVolume> {
         let Settings { cache, serial, .. } = Settings::of(origin)?;
         Ok(NewVolume {
             name: self.name.clone(),
@@ -132,26 +165,32 @@ impl Target<'_> {
         Ok(Pipeline::new(connect(&opening.attachment.uri, BASE_ALLOCATION, timeout)?, timeout))
     }
 
-    /// Any sooner, the limits would slow the restore, and the labels might leave no room for its mark.
-    fn give_settings(&self, volume: &VolumeInfo, origin: &Origin) -> Result<()> {
-        let Settings { limits, labels, .. } = Settings::of(origin)?;
+    /// Any sooner, they would slow the restore.
+    fn give_limits(&self, volume: &VolumeInfo, origin: &Origin) -> Result<()> {
+        let limits = Settings::of(origin)?.limits;
         if limits != RateLimits::default() {
             let limits = serde_json::from_value(serde_json::to_value(limits)?)?;
             self.gateway.client.about(volume).limit(&volume.name, limits)?;
         }
-        let labels = labels.into_iter().filter(|it| it.0 != Unfinished::LABEL);
+        Ok(())
+    }
+
+    /// Any sooner, they might leave no room for the restore's own.
+    pub fn give_labels(&self, volume: &VolumeInfo, origin: &Origin) -> Result<VolumeInfo> {
+        let labels =
+            Settings::of(origin)?.labels.into_iter().filter(|it| it.0 != Unfinished::LABEL);
         let labels = labels.map(|(key, value)| (key, Some(value)));
-        self.label(volume, labels.chain([(MARK_LABEL.into(), None)]))
+        self.label(volume, labels.chain([MARK_LABEL, PIN_LABEL].map(|it| (it.into(), None))))
     }
 
     fn label(
         &self,
         volume: &VolumeInfo,
         labels: impl IntoIterator<Item = (String, Option<String>)>,
-    ) -> Result<()> {
+    ) -> Result<VolumeInfo> {
         let settings =
             VolumeSettings { labels: labels.into_iter().collect(), ..Default::default() };
-        Ok(self.gateway.client.about(volume).set(&volume.name, &settings).map(drop)?)
+        Ok(self.gateway.client.about(volume).set(&volume.name, &settings)?)
     }
 }
 

@@ -22,13 +22,25 @@ pub struct Settings {
     pub project_id: Option<String>,
     pub labels: Labels,
     pub serial: String,
+    /// The volumes that its schedule of backups takes together with it.
+    #[serde(default)]
+    pub scheduled_with: Vec<String>,
 }
 
 impl Settings {
     pub fn now(client: &Client, volume: &VolumeInfo) -> Result<Self> {
         let VolumeInfo { cache, limits, project, labels, serial, .. } = volume.clone();
         let project_id = Some(client.show_project(&project)?.id);
-        Ok(Self { cache, limits, project, project_id, labels, serial })
+        let scheduled_with = volume.scheduled_with.clone().unwrap_or_default().backups;
+        Ok(Self { cache, limits, project, project_id, labels, serial, scheduled_with })
+    }
+
+    /// The volumes that it was backed up together with, or else that it was scheduled with.
+    pub fn belongs_with(origin: &Origin) -> Vec<String> {
+        match Vec::from_iter(origin.partners().into_iter().map(|it| it.name)) {
+            none if none.is_empty() => Self::of(origin).map_or(none, |it| it.scheduled_with),
+            partners => partners,
+        }
     }
 
     pub fn of(origin: &Origin) -> Result<Self> {

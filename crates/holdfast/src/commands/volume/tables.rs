@@ -31,6 +31,8 @@ pub fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ["attachment".to_owned(), text]
     });
     let attachments = Vec::from_iter(attachments);
+    let [snapshot_schedule, backup_schedule] =
+        [schedule::Kind::Snapshots, schedule::Kind::Backups].map(|it| it.describe(&volume));
     let seconds = volume.limits.seconds_of_burst();
     let fields = [
         ("name", Some(volume.name)),
@@ -61,8 +63,8 @@ pub fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ("clients", Some(volume.clients.to_string())),
         ("generation", Some(volume.generation.to_string())),
         ("snapshots", Some(volume.snapshots.to_string())),
-        ("snapshot schedule", volume.schedules.snapshots.map(schedule::describe)),
-        ("backup schedule", volume.schedules.backups.map(schedule::describe)),
+        ("snapshot schedule", snapshot_schedule),
+        ("backup schedule", backup_schedule),
         ("last scheduled backup", volume.schedules.backed_up_at.map(date)),
         ("parents", Some(volume.parents.join(" ")).filter(|parents| !parents.is_empty())),
         ("flattening", volume.flattening.then(|| "yes".to_owned())),

@@ -71,11 +71,19 @@ fn no_snapshot_is_left_by_failures_or_a_rename() -> Result<()> {
     cluster.wait_healthy()?;
 
     // Each is what a command leaves if it is killed, and fills the quota.
-    let tag = text(&first, "snapshot").split('-').nth(1).unwrap();
-    cluster.run(&format!("snapshot create db@backup-{tag}-0badf00d"))?;
+    let leave = |name: &str, owner: &str| {
+        let new = serde_json::json!({"name": name, "owners": {"db": owner}});
+        assert_eq!(ask(&cluster, "POST /v1/volumes/db/snapshots", new)?.0, 200);
+        eventually("the stray", || {
+            Ok((!cluster.run("snapshot list")?.contains("pending")).then_some(()))
+        })
+    };
+    let owner = json(&cluster, "snapshot list")?[2]["owner"].take();
+    let (tag, owner) =
+        (text(&first, "snapshot").split('-').nth(1).unwrap(), owner.as_str().unwrap());
+    leave(&format!("backup-{tag}-0badf00d"), owner)?;
     assert_eq!(place.run(&cluster, "create db")?["full"], false);
-    let id = text(&first, "snapshot").split('-').nth(2).unwrap();
-    cluster.run(&format!("snapshot create db@backup-stream-{id}"))?;
+    leave("backup-stream-0badf00d0badf00d", &owner.replace(tag, "stream"))?;
     let stream = r#""$1" --cluster "$2/cluster.toml" backup create db --to - >/dev/null"#;
     shell::script(stream, [env!("CARGO_BIN_EXE_holdfast"), &cluster.dir().to_string_lossy()])?;
     assert_eq!(other.run(&cluster, "create db")?["full"], false);

@@ -3,6 +3,7 @@
 mod faults;
 mod faulty_store;
 mod restores;
+mod sets;
 mod stores;
 
 use std::fs;

@@ -1,6 +1,7 @@
 //! The API's smaller request bodies. Invariant: a field that is not known is refused.
 
 use holdfast_block::VolumeId;
+use holdfast_manager::api::Owners;
 use holdfast_trust::Serial;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,10 @@ pub struct NewSnapshot {
     /// Up to 15 more volumes of the same project and gateway, which get snapshots of this name at the same instant.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub with: Vec<String>,
+    /// For a program that will delete these snapshots again: the `owner` of each, by its volume's name. It is refused
+    /// while that volume's `scheduled_with` is `null`.
+    #[serde(default, skip_serializing_if = "Owners::is_empty")]
+    pub owners: Owners,
     /// Random. A repeat with the same token changes nothing more.
     pub token: Option<u64>,
 }

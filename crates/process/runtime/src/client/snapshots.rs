@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use holdfast_manager::api::{
-    Error, ErrorKind, ExportInfo, Listing, NewClone, NewJob, SnapshotInfo, SnapshotName,
+    Error, ErrorKind, ExportInfo, Listing, NewClone, NewJob, Owners, SnapshotInfo, SnapshotName,
     SnapshotState, VolumeInfo, VolumeState,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -25,7 +25,7 @@ impl Client {
         new: &SnapshotName,
         timeout: Duration,
     ) -> Result<SnapshotInfo, Error> {
-        Ok(self.create_snapshots(new, &[], timeout)?.remove(0))
+        Ok(self.create_snapshots(new, &[], Owners::new(), timeout)?.remove(0))
     }
 
     /// Likewise, together with snapshots of that name of the other volumes. If one fails, all are deleted.
@@ -33,10 +33,15 @@ impl Client {
         &self,
         new: &SnapshotName,
         with: &[String],
+        owners: Owners,
         timeout: Duration,
     ) -> Result<Vec<SnapshotInfo>, Error> {
-        let body =
-            NewSnapshot { name: new.name.clone(), with: with.into(), token: Some(entropy()) };
+        let body = NewSnapshot {
+            name: new.name.clone(),
+            with: with.into(),
+            owners,
+            token: Some(entropy()),
+        };
         let mut asked = Some(self.add(&Call::post(volume_path(&new.volume, "/snapshots"), &body))?);
         let of = |volume: &String| SnapshotName { volume: volume.clone(), ..new.clone() };
         let names = Vec::from_iter([&new.volume].into_iter().chain(with).map(of));
@@ -94,8 +99,13 @@ impl Client {
 
     /// Its exports end, and its space comes back afterwards.
     pub fn delete_snapshot(&self, snapshot: &SnapshotName) -> Result<(), Error> {
-        let (looking, id) = (self.looking()?, self.show_snapshot(snapshot)?.id);
-        looking.change(&Call::delete(path(snapshot, &format!("?id={id}")))).map(|IgnoredAny| ())
+        let looking = self.looking()?;
+        looking.delete_snapshot_by_id(snapshot, self.show_snapshot(snapshot)?.id)
+    }
+
+    /// It spares a later snapshot of that name.
+    pub fn delete_snapshot_by_id(&self, snapshot: &SnapshotName, id: u64) -> Result<(), Error> {
+        self.change(&Call::delete(path(snapshot, &format!("?id={id}")))).map(|IgnoredAny| ())
     }
 
     /// A volume that is attached but has no client is detached meanwhile. With `force`, any is, and

@@ -256,12 +256,12 @@ fn snapshots(api: &mut Routes) {
     let list = |core, Path(volume)| call(core, Call::ListSnapshots { volume });
     api.add("GET /v1/volumes/{volume}/snapshots", "listSnapshots", "List its snapshots", list)
         .for_projects().gives::<Vec<SnapshotInfo>>();
-    let create = |core, Path(volume), Json(NewSnapshot { name, with, token })| {
+    let create = |core, Path(volume), Json(NewSnapshot { name, with, owners, token })| {
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let snapshot = SnapshotName { volume, name };
         call(core, match with.is_empty() {
-            true => Call::CreateSnapshot { snapshot, token, unix_time },
-            false => Call::CreateJointSnapshot { snapshot, with, token, unix_time },
+            true => Call::CreateSnapshot { snapshot, owners, token, unix_time },
+            false => Call::CreateJointSnapshot { snapshot, with, owners, token, unix_time },
         })
     };
     let summary = "Take a snapshot. It can be used once it is ready";

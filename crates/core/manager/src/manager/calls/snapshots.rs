@@ -15,12 +15,12 @@ pub fn decide(
     let (map, shown) = (view.map, |volume| super::shown(view, volume));
     let snapshot_shown = |found| Response::Snapshot(snapshots::describe(view, found));
     Ok(match &mut call.request {
-        Request::CreateSnapshot { snapshot, token, unix_time } => {
-            snapshots::create(map, snapshot, token.unwrap_or(drawn), *unix_time)?
+        Request::CreateSnapshot { snapshot, owners, token, unix_time } => {
+            snapshots::create(map, snapshot, owners, token.unwrap_or(drawn), *unix_time)?
                 .map(snapshot_shown)
         }
-        Request::CreateJointSnapshot { snapshot, with, token, unix_time } => {
-            joint::create(map, (snapshot, with), token.unwrap_or(drawn), *unix_time)?
+        Request::CreateJointSnapshot { snapshot, with, owners, token, unix_time } => {
+            joint::create(map, (snapshot, with), owners, token.unwrap_or(drawn), *unix_time)?
                 .map(snapshot_shown)
         }
         Request::ShowSnapshot { snapshot } => {

@@ -27,7 +27,7 @@ fn set_quota(quota: NewQuota) -> Request {
 
 fn take_with_wal(name: &str) -> Request {
     let (snapshot, with) = (name.parse().unwrap(), vec!["wal".into()]);
-    Request::CreateJointSnapshot { snapshot, with, token: Some(1), unix_time: 0 }
+    Request::CreateJointSnapshot { snapshot, with, owners: [].into(), token: Some(1), unix_time: 0 }
 }
 
 fn snapshots(world: &mut World) -> Vec<SnapshotInfo> {

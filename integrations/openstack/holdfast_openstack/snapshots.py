@@ -6,6 +6,9 @@ from collections.abc import Iterator, Sequence
 
 from .api import Api, Conflict, Error, NotFound, path
 
+# Of the snapshots that only serve to copy a volume.
+AID = "cinder-copy"
+
 
 def token(*names: str) -> int:
     """The same for each repeat of a create, even by another process. Cinder's names are never used again."""
@@ -16,8 +19,11 @@ class Snapshots:
     def __init__(self, api: Api) -> None:
         self._api = api
 
-    def take(self, volume: str, name: str, others: Sequence[str] = ()) -> None:
+    def take(self, volume: str, name: str, others: Sequence[str] = (), is_aid: bool = False) -> None:
         body = {"name": name, "token": token(volume, name), "with": others}
+        # Until release 4 is active, no snapshot can have an owner.
+        if is_aid and self._api.get(path("volumes", volume)).get("scheduled_with"):
+            body["owners"] = {volume: AID}
         self._api.post(path("volumes", volume, "snapshots"), **body)
         for each in (volume, *others):
             for _ in self._api.polls(f"{each}@{name} to become durable"):
@@ -52,7 +58,7 @@ class Snapshots:
     @contextlib.contextmanager
     def temporary(self, volume: str, name: str) -> Iterator[None]:
         try:
-            self.take(volume, name)
+            self.take(volume, name, is_aid=True)
             yield
         finally:
             self.delete(volume, name)

@@ -264,7 +264,7 @@ class Driver(driver.VolumeDriver):
         if src_vref.project_id == cfg.CONF.cinder_internal_tenant_project_id and not source["attachments"]:
             # A cached image. All its clones share one snapshot, until something attaches it.
             name = f"image-{source['generation']}"
-            self._snapshots.take(src_vref.name, name)
+            self._snapshots.take(src_vref.name, name, is_aid=True)
             self._clone(volume, src_vref.name, name)
         else:
             with self._snapshots.temporary(src_vref.name, name := f"clone-{volume.id}"):

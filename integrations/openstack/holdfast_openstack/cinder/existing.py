@@ -7,10 +7,11 @@ from typing import Any
 from cinder import exception
 
 from ..api import Api, Json, path
+from ..snapshots import AID
 from .ownership import owner
 
 GIB = 1 << 30
-# What deletes snapshots unasked, and the names that it gives them. A snapshot's name never changes.
+# What deletes snapshots unasked, and the names that it gives them. Those from before release 4 have no owner.
 PASSING = {
     "its schedule": r"auto-\d{8}T\d{6}Z",
     "a later backup": "backup-(stream-[0-9a-f]{16}|[0-9a-f]{8}-([0-9a-f]{8}){1,2})",
@@ -46,17 +47,16 @@ def obstacle(volume: Json, cinder_id: str | None) -> str | None:
 def snapshot_obstacle(snapshot: Json, is_managed: bool) -> str | None:
     if is_managed:
         return "already managed"
-    for deleter, names in PASSING.items():
-        if re.fullmatch(names, snapshot["name"], re.IGNORECASE):
-            return f"{deleter} will delete it; make a volume of it with `holdfast volume clone`, and manage that"
+    by_name = (it for it, names in PASSING.items() if re.fullmatch(names, snapshot["name"], re.IGNORECASE))
+    if deleter := next(by_name, snapshot.get("owner")):
+        return f"{deleter} will delete it; make a volume of it with `holdfast volume clone`, and manage that"
     return None if snapshot["state"] == "ready" else f"it is {snapshot['state']}"
 
 
 def operators_snapshots(api: Api, volume: str) -> list[str]:
-    """Of a volume of which Cinder has none: all but those that only served to copy it."""
-    aids = "|".join([PASSING["a later backup"], PASSING["the driver"], r"image-\d+"])
-    names = (it["name"] for it in api.get(path("volumes", volume, "snapshots")))
-    return [it for it in names if not re.fullmatch(aids, it)]
+    """Of a volume of which Cinder has none: all but those whose owners only took them to copy it."""
+    owners = {it["name"]: it.get("owner") or "" for it in api.get(path("volumes", volume, "snapshots"))}
+    return [name for name, it in owners.items() if it != AID and not it.startswith("backup.")]
 
 
 def volumes(api: Api) -> list[Json]:

@@ -331,11 +331,19 @@ def test_an_unfinished_import_is_not_taken_over(cinder, cluster):
 
 @pytest.mark.parametrize(
     "command",
-    ["snapshot create {}@mine", "snapshot schedule {} --every 1d --keep 7", "backup schedule {} --every 1d --keep 7"],
+    [
+        "snapshot create {}@mine",
+        "snapshot create {}@image-20270108",
+        "snapshot create {}@backup-20270108-9f86d081884c7d65",
+        "snapshot schedule {} --every 1d --keep 7",
+        "backup schedule {} --every 1d --keep 7",
+    ],
 )
-def test_a_volume_does_not_move_away_from_an_operators_snapshots_or_schedules(cinder, cluster, command):
-    volume = cinder.volume()
-    cluster.run(f"snapshot create {volume.name}@image-1")
+def test_a_volume_does_not_move_away_from_an_operators_snapshots_or_schedules(cinder, cluster, command, tmp_path):
+    volume = cinder.volume(project_id="internal")
+    cinder.driver.create_cloned_volume(cinder.record(), volume)
+    cluster.run(f"backup create {volume.name} --to file://{tmp_path}")
+    assert cluster.show(volume)["snapshots"] == 2
     cinder.driver.before_volume_copy(cinder.context, volume, None)
     cluster.run(command.format(volume.name))
     with pytest.raises(api.Conflict, match="cannot move"):

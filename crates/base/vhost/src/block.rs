@@ -13,7 +13,7 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use vm_memory::GuestAddress;
 
 use crate::memory::Memory;
-use crate::ring::{Buffers, Chain};
+use crate::ring::{Buffers, Chain, LongChain};
 use crate::{Command, Error};
 
 /// The protocol has eight bits for a ring's number.
@@ -47,6 +47,7 @@ pub enum Outcome {
 pub struct Reply {
     data: Buffers,
     status: GuestAddress,
+    _long: Option<LongChain>,
 }
 
 impl Disk {
@@ -104,11 +105,12 @@ impl Disk {
         &self,
         memory: &Memory,
         agreed_features: u64,
-        Chain { readable, writable, status }: Chain,
+        Chain { readable, writable, status, long }: Chain,
     ) -> (Result<Command, Outcome>, Reply) {
         let can_flush = agreed_features & 1 << VIRTIO_BLK_F_FLUSH != 0;
         let fua = !can_flush;
-        (self.command(memory, readable, &writable, fua), Reply { data: writable, status })
+        let command = self.command(memory, readable, &writable, fua);
+        (command, Reply { data: writable, status, _long: long })
     }
 
     fn command(

@@ -1,5 +1,6 @@
 //! A device with a client in front of it, and the test in the volume's place.
 
+mod chains;
 mod migrations;
 mod queues;
 

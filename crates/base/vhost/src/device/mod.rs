@@ -28,7 +28,7 @@ use self::memo::Memo;
 use self::migration::Opening;
 use self::write_order::WriteOrder;
 use crate::memory::{Memory, Pulse};
-use crate::ring::{Addresses, Arrival, Arrivals, Misuse, Ring};
+use crate::ring::{Addresses, Arrival, Arrivals, Misuse, Ring, Walker};
 use crate::{Command, Disk, Error, Life, Outcome};
 
 /// Names a command until it is finished.
@@ -102,6 +102,7 @@ pub struct Device {
     queues: Vec<Queue>,
     /// The queue to take from next, so that none starves another.
     turn: usize,
+    walker: Walker,
     arrivals: Arrivals,
     write_order: WriteOrder,
     stop: Option<Stop>,
@@ -149,6 +150,7 @@ impl Device {
             memory: Memory::default(),
             queues: Vec::new(),
             turn: 0,
+            walker: Walker::default(),
             arrivals: Arrivals::default(),
             write_order: WriteOrder::default(),
             stop: None,
@@ -198,6 +200,7 @@ impl Device {
             && !is_stopping
             && self.memory.may_be_changed()
             && ring.has_request(&self.memory)
+            && self.walker.has_room()
             && (!self.is_held_back || ring.has_had_offers(&self.memory))
     }
 
@@ -220,9 +223,9 @@ impl Device {
             return self.memory.fuse.check().map(|()| None);
         };
         self.turn = queue + 1;
-        let Self { disk, memory, features, .. } = self;
+        let Self { disk, memory, features, walker, .. } = self;
         let running = self.queues[queue].running.as_mut().expect("it has a request");
-        let taken = running.ring.take(memory, |chain| disk.parse(memory, *features, chain));
+        let taken = running.ring.take(memory, walker, |chain| disk.parse(memory, *features, chain));
         // Otherwise the zeros that stand in for lost memory could reach the volume.
         memory.fuse.check()?;
         match taken {
@@ -255,6 +258,17 @@ impl Device {
             }
         }
         Ok(Some(Taken::Settled))
+    }
+
+    /// How many descriptors have been read since the last call. One request can have 65,536.
+    pub fn take_steps(&mut self) -> usize {
+        self.walker.take_steps()
+    }
+
+    /// The first that the guest has misused, and has not reset since.
+    pub fn broken_queue(&self) -> Option<u8> {
+        let is_broken = |it: &Queue| it.running.as_ref().is_some_and(|it| it.is_broken);
+        self.queues.iter().position(is_broken).map(|index| index as u8)
     }
 
     /// A guest that is polling sees the outcome at once. This also turns its kicks off.

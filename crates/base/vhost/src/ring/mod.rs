@@ -18,7 +18,7 @@ use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::{Bytes, GuestAddress};
 
 pub use self::arrival::{Arrival, Arrivals};
-pub use self::chain::{Buffers, Chain, Misuse};
+pub use self::chain::{Buffers, Chain, LongChain, Misuse, Walker};
 pub use self::mark::Mark;
 use self::unanswered::Unanswered;
 use crate::block::Reply;
@@ -176,13 +176,14 @@ impl Ring {
     pub fn take<T>(
         &mut self,
         memory: &Memory,
+        walker: &mut Walker,
         parse: impl FnOnce(Chain) -> (T, Reply),
     ) -> Result<Option<(u16, T)>, Misuse> {
         let Some(head) = self.next_head(memory)? else { return Ok(None) };
         let Some(slot @ None) = self.working.get_mut(usize::from(head)) else {
             return Err(Misuse("a request begins outside the table, or is offered twice"));
         };
-        let chain = Chain::walk(memory, self.queue.desc_table(), self.queue.size().into(), head)?;
+        let chain = walker.walk(memory, self.queue.desc_table(), self.queue.size().into(), head)?;
         let (request, reply) = parse(chain);
         *slot = Some(reply);
         Ok(Some((head, request)))

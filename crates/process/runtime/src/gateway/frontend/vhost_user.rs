@@ -20,6 +20,8 @@ use crate::now;
 
 /// Of writes, which take time to copy even if the volume then refuses them.
 const BYTES_PER_TURN: usize = 1 << 20;
+/// Reading a descriptor takes about as long as copying this much.
+const BYTES_PER_STEP: usize = 128;
 /// How long writes that found no space wait for their next try.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often the lane is asked about requests that it has had held back.
@@ -162,7 +164,9 @@ impl Frontend for VhostUser {
             if bytes >= BYTES_PER_TURN || !lane.has_room(self.id) {
                 break;
             }
-            match self.device.take()? {
+            let taken = self.device.take()?;
+            bytes += BYTES_PER_STEP * self.device.take_steps();
+            match taken {
                 Some(Taken::Command(tag, request)) => {
                     if let Request::Write { data, .. } = &request {
                         bytes += data.len();

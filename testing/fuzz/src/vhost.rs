@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_golden::input::Input;
-use holdfast_vhost::{Closer, Command, Device, Disk, Error, Outcome, Tag, Taken};
+use holdfast_vhost::{Closer, Command, Device, Disk, Error, Migrations, Outcome, Tag, Taken};
 use mio::net::UnixStream;
 use mio::{Poll, Token};
 use rustix::event::{EventfdFlags, eventfd};
@@ -161,9 +161,10 @@ impl Connection {
             size_bytes: DISK_BYTES,
             read_only: guest.read_only,
         };
+        let (closer, migrations, tokens) =
+            (Closer::trusting(), Migrations::default(), [0, 1].map(Token));
         let device =
-            Device::new(theirs, disk, Closer::trusting(), Arc::new(registry), [Token(0), Token(1)])
-                .ok()?;
+            Device::new(theirs, disk, closer, migrations, Arc::new(registry), tokens).ok()?;
         let event = eventfd(0, EventfdFlags::CLOEXEC).expect("an eventfd");
         let mut this = Self { device, socket, event, under_way: Vec::new() };
         this.control(2, false, &[features], &[]);

@@ -16,7 +16,7 @@ use std::io;
 
 pub use block::{Disk, Outcome};
 pub use client::Client;
-pub use device::{Closer, Device, Tag, Taken};
+pub use device::{Closer, Device, Migrations, Tag, Taken};
 pub use holdfast_request::Life;
 /// The protocol's word for a request. Those that a [`Device`] gives are whole sectors within its disk.
 pub use holdfast_request::Request as Command;
@@ -40,6 +40,8 @@ pub enum Error {
     MemoryLost,
     #[error("QEMU is to count the answers to a guest that may be paused, before it saves that")]
     MustRecount,
+    #[error("the gateway is about to reload, so it leaves this migration to its next program")]
+    Reloading,
     #[error(transparent)]
     Io(io::Error),
 }

@@ -1,6 +1,7 @@
 //! A device with a client in front of it, and the test in the volume's place.
 
 mod chains;
+mod disks;
 mod migrations;
 mod queues;
 
@@ -25,7 +26,7 @@ use vm_memory::ByteValued;
 use crate::client::driver::{
     AVAILABLE, DATA, ENTRIES, HEADER, KICK_AT, MEMORY_BYTES, SLOTS, STATUS, USED, slot_address,
 };
-use crate::{Client, Command, Device, Disk, Error, Outcome, Tag, Taken};
+use crate::{Client, Command, Device, Disk, Error, Migrations, Outcome, Tag, Taken};
 
 const SIZE: u64 = 1 << 20;
 const KICKS: Token = Token(1);
@@ -34,18 +35,21 @@ struct Rig {
     device: Device,
     client: Client,
     poll: Poll,
+    migrations: Migrations,
 }
 
 fn device(poll: &Poll) -> (Device, UnixStream) {
+    device_among(&Migrations::default(), "db", poll)
+}
+
+fn device_among(migrations: &Migrations, name: &str, poll: &Poll) -> (Device, UnixStream) {
     let (ours, theirs) = UnixStream::pair().unwrap();
-    let disk = Disk { name: "db".into(), serial: "db".into(), size_bytes: SIZE, read_only: false };
+    let disk = Disk { name: name.into(), serial: name.into(), size_bytes: SIZE, read_only: false };
     let (socket, registry) =
         (mio::net::UnixStream::from_std(ours), poll.registry().try_clone().unwrap());
-    (
-        Device::new(socket, disk, crate::Closer::trusting(), Arc::new(registry), [Token(0), KICKS])
-            .unwrap(),
-        theirs,
-    )
+    let (closer, tokens) = (crate::Closer::trusting(), [Token(0), KICKS]);
+    let device = Device::new(socket, disk, closer, migrations.clone(), Arc::new(registry), tokens);
+    (device.unwrap(), theirs)
 }
 
 /// Has `device` obey messages while QEMU does something that waits for it.
@@ -69,15 +73,16 @@ fn write(block: u8) -> Command {
 
 impl Rig {
     fn new(can_flush: bool) -> Self {
-        let poll = Poll::new().unwrap();
-        let (mut device, socket) = device(&poll);
+        let (poll, migrations) = (Poll::new().unwrap(), Migrations::default());
+        let (mut device, socket) = device_among(&migrations, "db", &poll);
         let client = obey(&mut device, || Client::over(socket, can_flush));
-        Self { device, client, poll }
+        Self { device, client, poll, migrations }
     }
 
     fn restart_gateway(&mut self) {
         let socket;
-        (self.device, socket) = device(&self.poll);
+        self.migrations = Migrations::default();
+        (self.device, socket) = device_among(&self.migrations, "db", &self.poll);
         obey(&mut self.device, || self.client.reconnect(socket));
     }
 

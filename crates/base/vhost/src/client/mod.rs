@@ -81,7 +81,7 @@ impl Client {
         self.start()
     }
 
-    fn start(&mut self) -> Result<(), Error> {
+    pub(crate) fn start(&mut self) -> Result<(), Error> {
         let frontend = &mut self.frontend;
         self.features &= frontend.get_features()?;
         let protocol = frontend.get_protocol_features()?;

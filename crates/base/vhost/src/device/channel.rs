@@ -51,6 +51,8 @@ impl Message {
 pub struct Inbox {
     bytes: Vec<u8>,
     files: Vec<OwnedFd>,
+    /// The last message's last byte is still in the socket.
+    has_left_a_byte: bool,
 }
 
 impl Inbox {
@@ -60,6 +62,10 @@ impl Inbox {
         socket: impl AsFd,
         keeper: &mut Keeper,
     ) -> Result<Option<Message>, Error> {
+        if std::mem::take(&mut self.has_left_a_byte) {
+            self.fill(&socket, 1, keeper)?;
+            self.bytes.clear();
+        }
         if !self.fill(&socket, HEADER_BYTES, keeper)? {
             return Ok(None);
         }
@@ -69,12 +75,28 @@ impl Inbox {
             return Err(Error::Protocol("a message's header is malformed"));
         }
         let request = request.try_into().map_err(|_| Error::Protocol("a request is unknown"))?;
-        if !self.fill(&socket, HEADER_BYTES + length as usize, keeper)? {
+        // A stop takes the rings' mark away just before its reply. If the process dies between the two, the
+        // unread byte gives QEMU an error in place of a plain end, and after an error it still reads the log.
+        let leaves_a_byte = request == FrontendReq::GET_VRING_BASE && length > 0;
+        let wanted = HEADER_BYTES + length as usize - usize::from(leaves_a_byte);
+        if !self.fill(&socket, wanted, keeper)? || (leaves_a_byte && !self.peek(&socket)?) {
             return Ok(None);
         }
-        let Self { mut bytes, files } = std::mem::take(self);
+        let Self { mut bytes, files, .. } = std::mem::take(self);
+        self.has_left_a_byte = leaves_a_byte;
         let (body, wants_ack) = (bytes.split_off(HEADER_BYTES), flags != VERSION);
         Ok(Some(Message { request, wants_ack, body, files }))
+    }
+
+    fn peek(&mut self, socket: impl AsFd) -> Result<bool, Error> {
+        let mut byte = [0];
+        match rustix::net::recv(socket, &mut byte, RecvFlags::DONTWAIT | RecvFlags::PEEK) {
+            Err(Errno::AGAIN) => return Ok(false),
+            Ok((0, _)) => return Err(Error::Closed),
+            result => result?,
+        };
+        self.bytes.extend(byte);
+        Ok(true)
     }
 
     fn fill(

@@ -3,7 +3,9 @@
 //! Invariant: messages are obeyed in order, and none while a stop is unanswered. So a ring is never
 //! replaced under a request.
 
+use std::net::Shutdown;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 
 use vhost::vhost_user::message::{
     BackendReq, FrontendReq as Ask, VhostUserConfig, VhostUserHeaderFlag, VhostUserInflight,
@@ -16,7 +18,7 @@ use vm_memory::ByteValued;
 use super::bells::{Interrupt, Kick};
 use super::channel::{self, Message};
 use super::memo::{MEMO_BYTES, Memo};
-use super::migration::Opening;
+use super::shared_log::Share;
 use super::{Device, LastFlush, Queue, Running, Stop};
 use crate::Error;
 use crate::block::MAX_RINGS;
@@ -35,9 +37,10 @@ impl Device {
     /// Obeys a few messages. Returns whether more may be waiting.
     pub fn converse(&mut self) -> Result<bool, Error> {
         for _ in 0..MESSAGES_PER_TURN {
-            if self.stop.is_some() || self.holds_qemu {
+            if self.stop.is_some() || self.hold.is_some() {
                 return Ok(false);
             } else if self.memory.go_on_marking()? {
+                self.share.iter().for_each(Share::search_anew);
                 return Ok(true);
             }
             let Some(message) = self.inbox.receive(&self.socket, &mut self.keeper)? else {
@@ -65,8 +68,7 @@ impl Device {
                     space.get(asked.offset as usize..).and_then(|it| it.get(..asked.size as usize));
                 let part = part.ok_or(Error::Protocol("it reads past the configuration space"))?;
                 self.size_told = (self.running_count() > 0).then_some(self.disk.size_bytes);
-                // QEMU asks when it makes the device, and otherwise only once the rings have run.
-                self.opening = Opening::Over;
+                self.note_config_read();
                 reply(&self.socket, &[asked.as_slice(), part].concat())
             }
             Ask::SET_LOG_BASE => {
@@ -74,6 +76,7 @@ impl Device {
                 self.check_count()?;
                 let VhostUserLog { mmap_size, mmap_offset } = message.read(0)?;
                 self.memory.set_log(&message.take_file()?, mmap_offset, mmap_size)?;
+                self.share_log()?;
                 reply(&self.socket, &message.body)
             }
             Ask::GET_INFLIGHT_FD => {
@@ -88,7 +91,7 @@ impl Device {
             Ask::GET_VRING_BASE => self.begin_stop(message.read::<VhostUserVringState>(0)?.index),
             // QEMU waits for this before it starts the guest's processors. It ignores an error.
             Ask::SET_VRING_ENABLE if self.is_stale && message.wants_ack => {
-                self.holds_qemu = true;
+                self.hold = Some(self.migrations.hold());
                 Ok(())
             }
             _ => {
@@ -111,6 +114,7 @@ impl Device {
                 if std::mem::replace(&mut self.memory.is_logging, is_logging) && !is_logging {
                     self.end_logging()?;
                 }
+                self.share_log()?;
             }
             Ask::SET_BACKEND_REQ_FD => {
                 self.back_channel = Some(message.take_file()?);
@@ -118,7 +122,8 @@ impl Device {
             }
             Ask::SET_INFLIGHT_FD => {
                 let offset = message.read::<VhostUserInflight>(0)?.mmap_offset;
-                self.memo = Some(Memo::open(&message.take_file()?, offset, &self.memory.fuse)?);
+                let memo = Memo::open(&message.take_file()?, offset, &self.memory.fuse)?;
+                self.memo = Some(Arc::new(memo));
             }
             Ask::SET_MEM_TABLE => {
                 if message.read::<VhostUserMemory>(0)?.num_regions as usize != message.files.len() {
@@ -188,14 +193,14 @@ impl Device {
             queue.addresses.ok_or(Error::Protocol("a ring starts before it is placed"))?;
         let (size, base) = (queue.size, queue.base);
         let has_event_index = self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
-        let mut ring = Ring::start(&self.memory, size, addresses, has_event_index)?;
+        let ring = Ring::start(&self.memory, size, addresses, has_event_index)?;
         self.stopped.clear();
         ring.arrivals().for_each(|it| self.arrivals.follow(it));
-        if ring.mark() == Mark::None {
+        if ring.flags().mark(&self.memory)? == Mark::None {
             // The guest has reset its disk.
             self.queues.iter_mut().for_each(|it| it.left = None);
         }
-        self.take_over(&mut ring, base)?;
+        self.take_over(&ring, base)?;
         let is_first = self.running_count() == 0;
         let queue = &mut self.queues[index as usize];
         queue.running = Some(Running { ring, _kick: kick, is_broken: false });
@@ -204,7 +209,7 @@ impl Device {
         if is_first {
             self.announce_size();
         }
-        Ok(())
+        self.share_log()
     }
 
     pub(super) fn running_count(&self) -> usize {
@@ -215,7 +220,7 @@ impl Device {
         let is_last = self.queue(index)?.running.is_some() && self.running_count() == 1;
         let flush = if is_last { LastFlush::Owed } else { LastFlush::Over };
         self.stop = Some(Stop { queue: index as usize, flush });
-        // A guest's disks share one log, which QEMU reads only when the last of them has stopped.
+        // Disks that other gateways serve may have changed pages.
         self.mark_as_unsent()?;
         self.notify().map(drop)
     }
@@ -248,6 +253,16 @@ impl Device {
             let news = BackendReq::CONFIG_CHANGE_MSG.into();
             let _ = channel::send(socket, news, VhostUserHeaderFlag::empty(), &[], &[]);
         }
+    }
+}
+
+/// A socket that is closed with a request unread gives its peer an error in place of a plain end. QEMU aborts on
+/// that as it begins a migration.
+impl Drop for Device {
+    fn drop(&mut self) {
+        let _ = self.socket.shutdown(Shutdown::Both);
+        let mut skip = || self.inbox.receive(&self.socket, &mut self.keeper).is_ok();
+        (0..MESSAGES_PER_TURN).all(|_| skip());
     }
 }
 

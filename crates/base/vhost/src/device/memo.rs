@@ -4,9 +4,10 @@
 //! Invariant: running guests carry these values from one release to the next, so none ever changes.
 
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
-use vm_memory::Bytes;
+use vm_memory::VolatileMemory;
 
 use crate::Error;
 use crate::memory::{Fuse, Mapping};
@@ -38,7 +39,7 @@ impl Memo {
     }
 
     pub fn known(&self) -> Known {
-        match self.0.bytes().read_obj::<u8>(0).expect("it has a byte") {
+        match self.raise(0) {
             1 => Known::OwnsMarks,
             2 => Known::HasRun,
             _ => Known::Nothing,
@@ -46,6 +47,15 @@ impl Memo {
     }
 
     pub fn learn(&self, known: Known) {
-        self.0.bytes().write_obj(self.known().max(known) as u8, 0).expect("it has a byte");
+        self.raise(known as u8);
+    }
+
+    /// Another of the guest's disks may do so at the same time. Returns what was there.
+    fn raise(&self, least: u8) -> u8 {
+        let bytes = self.0.bytes();
+        bytes
+            .get_atomic_ref::<AtomicU8>(0)
+            .expect("it has a byte")
+            .fetch_max(least, Ordering::SeqCst)
     }
 }

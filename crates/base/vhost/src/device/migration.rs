@@ -6,13 +6,14 @@
 use vhost::vhost_user::message::{BackendReq, VhostUserHeaderFlag};
 
 use super::memo::{Known, Memo};
+use super::shared_log::{Share, Sharer};
 use super::{Device, Queue, channel};
 use crate::memory::Pulse;
-use crate::ring::{Mark, Ring};
+use crate::ring::{Flags, Mark, Ring};
 use crate::{Error, Life};
 
 /// A QEMU that redials starts the rings at once, whether or not its guest runs. Any later start is for a
-/// guest that does.
+/// guest that does, unless a disk that is started later holds QEMU up.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Opening {
     Begun,
@@ -21,6 +22,9 @@ pub enum Opening {
     /// It has gone on without answering. QEMU 6 answers at once, which shows nothing.
     AwaitsAnswer,
     Over,
+    /// After that, it has started the rings of a guest that has arrived. It reads the disk's size when it is back
+    /// in its main loop, which shows that every other disk has let it by.
+    Arriving,
 }
 
 impl Device {
@@ -91,7 +95,7 @@ impl Device {
     /// QEMU migrates a guest whether or not it has a disk, and the next process would be a stranger to its
     /// gateway. So the news must travel in the guest's memory. Call it before finishing the command that failed.
     pub fn mark_as_lost(&mut self) -> Result<(), Error> {
-        self.remark(|_| Mark::Lost)
+        self.ring_flags().try_for_each(|it| it.set(&self.memory, Mark::Lost))
     }
 
     /// Whether a ring was [so marked](Self::mark_as_lost) when it started, or came with memory that may be
@@ -101,45 +105,73 @@ impl Device {
     }
 
     /// Whether the guest would lose its disk, if its migration ended after this connection and before the next.
-    pub fn has_unsent_pages(&self) -> bool {
-        let mut rings = self.queues.iter().filter_map(|it| it.running.as_ref());
-        self.memory.is_logging && rings.any(|it| it.ring.mark() == Mark::Unsent)
+    #[cfg(test)]
+    pub(crate) fn has_unsent_pages(&self) -> bool {
+        self.share.as_ref().is_some_and(Share::is_marked)
+    }
+
+    /// Call it whenever the log or the rings may be other ones.
+    pub(super) fn share_log(&mut self) -> Result<(), Error> {
+        let mut new = None;
+        if let Some(file) = self.memory.log_file().filter(|_| self.running_count() > 0) {
+            let rings = Vec::from_iter(self.ring_flags());
+            let is_unsent = |it: &Flags| matches!(it.mark(&self.memory), Ok(Mark::Unsent));
+            let disk = Sharer {
+                name: self.disk.name.clone(),
+                is_marked: rings.iter().any(is_unsent),
+                rings,
+                memo: self.memo.clone(),
+                may_have_left: self.may_be_saved_paused(),
+            };
+            new = Some(self.migrations.join(file, &self.memory, disk)?);
+        }
+        std::mem::replace(&mut self.share, new).map(Share::leave);
+        Ok(())
     }
 
     /// Call it before changing the guest's memory.
-    pub(super) fn mark_as_unsent(&mut self) -> Result<(), Error> {
-        self.memory.log_is_empty_until = 0;
-        if self.memory.is_logging { self.remark(|_| Mark::Unsent) } else { Ok(()) }
+    pub(super) fn mark_as_unsent(&self) -> Result<(), Error> {
+        self.share.iter().try_for_each(|it| it.mark_all(&self.memory))
     }
 
     /// The rings of a guest that was paused when it redialled never stop. So its mark goes once QEMU has
-    /// read the whole log. Returns whether to call again soon.
-    pub fn review_log(&mut self) -> Result<bool, Error> {
-        let waits = self.may_be_paused() && self.has_unsent_pages();
-        if waits && self.memory.look_for_empty_log() {
-            self.remark(|_| Mark::Served)?;
-        }
-        Ok(waits)
+    /// read the whole log. Call [`Self::review_log`] often while this holds.
+    pub fn watches_log(&mut self) -> bool {
+        self.share.is_some() && self.may_be_paused()
+    }
+
+    pub fn review_log(&mut self) -> Result<(), Error> {
+        let watches_log = self.watches_log();
+        self.share.iter().filter(|_| watches_log).try_for_each(|it| it.unmark_if_read(&self.memory))
     }
 
     /// QEMU ends its logging only for a guest that runs, which has therefore stayed.
     pub(super) fn end_logging(&mut self) -> Result<(), Error> {
-        self.remark(|_| Mark::Served)?;
+        self.share.take().map(Share::leave);
+        self.mark_as_sent()?;
         if self.running_count() > 0 {
             self.note_life();
         }
         Ok(())
     }
 
-    /// Once the last ring has stopped, QEMU reads the log.
+    /// Once the last ring has stopped, QEMU reads the log, or else the disks that still have it bear the mark.
     pub(super) fn mark_as_stopped(&mut self) -> Result<(), Error> {
-        self.stopped.drain(..).try_for_each(|ring| ring.stop(&self.memory))
+        self.mark_as_unsent()?;
+        if self.share.take().is_none_or(Share::leave) {
+            self.mark_as_sent()?;
+        }
+        self.stopped.clear();
+        Ok(())
     }
 
-    fn remark(&mut self, new: impl Fn(Mark) -> Mark) -> Result<(), Error> {
-        let running = self.queues.iter_mut().filter_map(|it| Some(&mut it.running.as_mut()?.ring));
-        let mut rings = self.stopped.iter_mut().chain(running);
-        rings.try_for_each(|ring| ring.set_mark(&self.memory, new(ring.mark())))
+    fn mark_as_sent(&self) -> Result<(), Error> {
+        self.ring_flags().try_for_each(|it| it.replace(&self.memory, Mark::Unsent, Mark::Served))
+    }
+
+    fn ring_flags(&self) -> impl Iterator<Item = Flags> {
+        let running = self.queues.iter().filter_map(|it| Some(&it.running.as_ref()?.ring));
+        self.stopped.iter().chain(running).map(Ring::flags)
     }
 
     /// The question is whether it has heard of a change in the disk, which does no harm.
@@ -148,6 +180,13 @@ impl Device {
         let ask = |socket| channel::send(socket, question.into(), flags, &[], &[]).is_ok();
         if self.opening == Opening::Begun && self.back_channel.as_ref().is_some_and(ask) {
             self.opening = Opening::Asked;
+        }
+    }
+
+    /// QEMU asks when it makes the device, and otherwise only from its main loop, once the rings have run.
+    pub(super) fn note_config_read(&mut self) {
+        if std::mem::replace(&mut self.opening, Opening::Over) == Opening::Arriving {
+            self.note_life();
         }
     }
 
@@ -163,8 +202,9 @@ impl Device {
     }
 
     /// Reads the past of a ring that is about to run. `base` is QEMU's count of its answers.
-    pub(super) fn take_over(&mut self, ring: &mut Ring, base: u16) -> Result<(), Error> {
-        let (found, known) = (ring.mark(), self.memo.as_ref().map(Memo::known));
+    pub(super) fn take_over(&mut self, ring: &Ring, base: u16) -> Result<(), Error> {
+        let (found, known) =
+            (ring.flags().mark(&self.memory)?, self.memo.as_deref().map(Memo::known));
         let is_logging = self.memory.is_logging;
         let has_arrived = known == Some(Known::Nothing) && found != Mark::None;
         let may_be_stale = found == Mark::Stale
@@ -181,9 +221,15 @@ impl Device {
         self.has_found_mark |= self.is_stale || found == Mark::Lost;
 
         if self.running_count() == 0 {
-            self.may_be_paused = self.opening != Opening::Over && self.back_channel.is_some();
-            self.life = match (self.opening, known) {
-                (Opening::Over, _) => Life::Here,
+            let is_redial = !matches!(self.opening, Opening::Over | Opening::Arriving);
+            self.may_be_paused = is_redial && self.back_channel.is_some();
+            self.opening = Opening::Over;
+            if !is_redial && has_arrived && self.back_channel.is_some() {
+                (self.opening, self.size_told) = (Opening::Arriving, None);
+            }
+            self.life = match (is_redial, known) {
+                _ if self.opening == Opening::Arriving => Life::MayNotHaveBegun,
+                (false, _) => Life::Here,
                 _ if has_arrived => Life::MayNotHaveBegun,
                 _ if is_logging => Life::MayHaveLeft,
                 (_, Some(Known::HasRun)) => Life::Here,
@@ -203,8 +249,7 @@ impl Device {
             _ => Mark::Served,
         };
         self.memo.iter().filter(|_| !has_arrived).for_each(|it| it.learn(Known::OwnsMarks));
-        ring.set_mark(&self.memory, mark)?;
-        self.opening = Opening::Over;
+        ring.flags().set(&self.memory, mark)?;
         if self.life == Life::Here {
             self.note_life();
         }

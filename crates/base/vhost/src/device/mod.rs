@@ -10,6 +10,7 @@ mod control;
 mod foreign;
 mod memo;
 mod migration;
+mod shared_log;
 mod signal;
 mod write_order;
 
@@ -26,6 +27,8 @@ pub use self::foreign::Closer;
 use self::foreign::Keeper;
 use self::memo::Memo;
 use self::migration::Opening;
+pub use self::shared_log::Migrations;
+use self::shared_log::{Hold, Share};
 use self::write_order::WriteOrder;
 use crate::memory::{Memory, Pulse};
 use crate::ring::{Addresses, Arrival, Arrivals, Misuse, Ring, Walker};
@@ -92,7 +95,7 @@ enum LastFlush {
 /// Each turn is [`converse`](Self::converse), [`take`](Self::take) and [`finish`](Self::finish) as
 /// there is need, and then [`notify`](Self::notify). After any error, drop it.
 pub struct Device {
-    socket: UnixStream,
+    pub(crate) socket: UnixStream,
     inbox: Inbox,
     registry: Arc<Registry>,
     kick_token: Token,
@@ -111,8 +114,11 @@ pub struct Device {
     has_found_mark: bool,
     is_stale: bool,
     /// QEMU waits for a reply that it is not to get, and so does not run its guest.
-    pub(crate) holds_qemu: bool,
-    memo: Option<Memo>,
+    pub(crate) hold: Option<Hold>,
+    memo: Option<Arc<Memo>>,
+    migrations: Migrations,
+    /// While its rings run under logging.
+    share: Option<Share>,
     opening: Opening,
     /// Whether any ring has run on this connection.
     has_started: bool,
@@ -134,6 +140,7 @@ impl Device {
         socket: UnixStream,
         disk: Disk,
         closer: Closer,
+        migrations: Migrations,
         registry: Arc<Registry>,
         [token, kick_token]: [Token; 2],
     ) -> Result<Self, Error> {
@@ -157,8 +164,10 @@ impl Device {
             stopped: Vec::new(),
             has_found_mark: false,
             is_stale: false,
-            holds_qemu: false,
+            hold: None,
             memo: None,
+            migrations,
+            share: None,
             opening: Opening::Begun,
             has_started: false,
             life: Life::Unknown,
@@ -285,6 +294,8 @@ impl Device {
             return Ok(());
         }
         running.ring.finish(memory, head, outcome)?;
+        // Another disk may have found the log empty meanwhile.
+        self.mark_as_unsent()?;
         let freed = self.write_order.finish(tag);
         self.offer_again(freed);
         Ok(())

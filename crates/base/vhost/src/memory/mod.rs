@@ -9,7 +9,6 @@ mod pulse;
 use std::fs::File;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
@@ -31,6 +30,11 @@ const MAX_GUEST_BYTES: u64 = 8 << 40;
 const LOGGED_PAGE_BYTES: u64 = 4096;
 /// How much of a whole memory is marked at a time.
 const MARKED_PER_TURN: u64 = 1 << 30;
+/// Of the log. It stands for 8 GiB.
+const SEARCHED_PER_LOOK: usize = 256 << 10;
+
+/// A file's, with its device.
+pub type Inode = (u64, u64);
 
 pub struct Region {
     mapping: Mapping,
@@ -38,8 +42,7 @@ pub struct Region {
     /// Where QEMU has it, which is how QEMU names the rings.
     start_in_qemu: u64,
     source: (Arc<File>, Range<u64>),
-    /// That file's, with its device.
-    inode: (u64, u64),
+    inode: Inode,
 }
 
 impl GuestMemoryRegion for Region {
@@ -70,11 +73,13 @@ pub struct Memory {
     pub ram: GuestRegionCollection<Region>,
     pub fuse: Fuse,
     pub is_logging: bool,
-    log: Option<Mapping>,
-    /// In bytes of the log, as far as it has been searched since the last change that matters.
-    pub log_is_empty_until: usize,
+    log: Option<(Mapping, Inode)>,
     /// All memory from here on has yet to be marked.
     unmarked_from: Option<u64>,
+}
+
+fn inode_of(file: &OwnedFd) -> Result<Inode, Error> {
+    Ok(rustix::fs::fstat(file).map(|it| (it.st_dev, it.st_ino))?)
 }
 
 impl Default for Memory {
@@ -84,7 +89,6 @@ impl Default for Memory {
             fuse: Fuse::default(),
             is_logging: false,
             log: None,
-            log_is_empty_until: 0,
             unmarked_from: None,
         }
     }
@@ -104,13 +108,12 @@ impl Memory {
                 return Err(Error::Protocol("the guest has more than 8 TiB of memory"));
             }
             let mapping = Mapping::new(&file, mmap_offset, memory_size, &self.fuse)?;
-            let file = File::from(file);
             regions.push(Region {
-                inode: file.metadata().map(|it| (it.dev(), it.ino()))?,
+                inode: inode_of(&file)?,
                 mapping,
                 start: GuestAddress(guest_phys_addr),
                 start_in_qemu: user_addr,
-                source: (Arc::new(file), mmap_offset..mmap_offset + memory_size),
+                source: (Arc::new(file.into()), mmap_offset..mmap_offset + memory_size),
             });
         }
         regions.sort_by_key(|region| region.start);
@@ -131,8 +134,13 @@ impl Memory {
         if length > MAX_GUEST_BYTES / LOGGED_PAGE_BYTES {
             return Err(Error::Protocol("the dirty log is too long"));
         }
-        self.log = Some(Mapping::new(file, offset, length, &self.fuse)?);
+        self.log = Some((Mapping::new(file, offset, length, &self.fuse)?, inode_of(file)?));
         Ok(())
+    }
+
+    /// While QEMU asks for logging.
+    pub fn log_file(&self) -> Option<Inode> {
+        self.log.as_ref().filter(|_| self.is_logging).map(|it| it.1)
     }
 
     /// Not when QEMU has asked for logging and has yet to send the log.
@@ -174,20 +182,19 @@ impl Memory {
         self.mark_changed(GuestAddress(rest.start), length as usize).map(|()| true)
     }
 
-    /// Searches a part of it. Returns whether that has reached its end.
-    pub fn look_for_empty_log(&mut self) -> bool {
-        let Some(log) = self.log.as_ref().filter(|_| self.unmarked_from.is_none()) else {
+    /// Searches on from `until`, for a while. Returns whether that has reached its end.
+    pub fn look_for_empty_log(&self, until: &mut usize) -> bool {
+        let Some((log, _)) = self.log.as_ref().filter(|_| self.unmarked_from.is_none()) else {
             return false;
         };
-        let mut part =
-            vec![0; (log.bytes().len().saturating_sub(self.log_is_empty_until)).min(256 << 10)];
-        let length = log.bytes().read(&mut part, self.log_is_empty_until).unwrap_or(0);
-        self.log_is_empty_until += part[..length].iter().take_while(|&&it| it == 0).count();
-        self.log_is_empty_until == log.bytes().len()
+        let mut part = vec![0; (log.bytes().len().saturating_sub(*until)).min(SEARCHED_PER_LOOK)];
+        let length = log.bytes().read(&mut part, *until).unwrap_or(0);
+        *until += part[..length].iter().take_while(|&&it| it == 0).count();
+        *until == log.bytes().len()
     }
 
     pub fn mark_changed(&self, at: GuestAddress, length: usize) -> Result<(), Error> {
-        let Some(log) = self.log.as_ref().filter(|_| self.is_logging && length > 0) else {
+        let Some((log, _)) = self.log.as_ref().filter(|_| self.is_logging && length > 0) else {
             return Ok(());
         };
         let (log, last) = (log.bytes(), at.0.saturating_add(length as u64 - 1));

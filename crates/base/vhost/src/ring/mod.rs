@@ -11,7 +11,7 @@ mod unanswered;
 use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{Ordering, fence};
+use std::sync::atomic::Ordering;
 
 use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
@@ -19,7 +19,7 @@ use vm_memory::{Bytes, GuestAddress};
 
 pub use self::arrival::{Arrival, Arrivals};
 pub use self::chain::{Buffers, Chain, LongChain, Misuse, Walker};
-pub use self::mark::Mark;
+pub use self::mark::{Flags, Mark};
 use self::unanswered::Unanswered;
 use crate::block::Reply;
 use crate::memory::Memory;
@@ -47,14 +47,8 @@ pub struct Ring {
     /// What is left of the writes that found too little space. The last part is tried first.
     unwritten: BTreeMap<u16, Vec<Range<u64>>>,
     has_news: bool,
-    mark: Mark,
     /// The available index when it started.
     found_until: u16,
-}
-
-fn mark_in(queue: &Queue, memory: &Memory) -> Result<Mark, Error> {
-    let flags = memory.ram.load(GuestAddress(queue.used_ring()), Ordering::Acquire);
-    Ok(Mark::from_flags(u16::from_le(flags.map_err(virtio_queue::Error::GuestMemory)?)))
 }
 
 impl From<virtio_queue::Error> for Error {
@@ -83,7 +77,7 @@ impl Ring {
             return Err(virtio_queue::Error::FindMemoryRegion.into());
         }
         let unanswered = Unanswered::recover(&mut queue, memory)?;
-        let (mark, found_until) = (mark_in(&queue, memory)?, queue.next_avail());
+        let found_until = queue.next_avail();
         let (owed, working) = (unanswered.heads().collect(), (0..size).map(|_| None).collect());
         Ok(Self {
             queue,
@@ -93,38 +87,12 @@ impl Ring {
             deferred: Vec::new(),
             unwritten: BTreeMap::new(),
             has_news: false,
-            mark,
             found_until,
         })
     }
 
-    pub fn mark(&self) -> Mark {
-        self.mark
-    }
-
-    /// Nothing takes the place of [`Mark::Lost`] or [`Mark::Stale`].
-    pub fn set_mark(&mut self, memory: &Memory, mark: Mark) -> Result<(), Error> {
-        if self.mark == mark || matches!(self.mark, Mark::Lost | Mark::Stale) {
-            return Ok(());
-        }
-        self.mark = mark;
-        self.store_flags(memory, mark.flags())
-    }
-
-    fn store_flags(&self, memory: &Memory, flags: u16) -> Result<(), Error> {
-        let at = GuestAddress(self.queue.used_ring());
-        let stored = memory.ram.store(flags.to_le(), at, Ordering::SeqCst);
-        stored.map_err(virtio_queue::Error::GuestMemory)?;
-        fence(Ordering::SeqCst);
-        memory.mark_changed(at, size_of::<u16>())
-    }
-
-    /// A kernel that takes over from another may have reused the ring's memory before it resets the disk.
-    pub fn stop(mut self, memory: &Memory) -> Result<(), Error> {
-        if mark_in(&self.queue, memory)? != self.mark {
-            return Ok(());
-        }
-        self.set_mark(memory, Mark::Served)
+    pub fn flags(&self) -> Flags {
+        Flags(GuestAddress(self.queue.used_ring()))
     }
 
     /// Whether the guest has offered anything since the ring started.
@@ -268,7 +236,7 @@ impl Ring {
     /// A request that was offered before kicks were wanted brings none, so look once more after.
     pub fn want_kicks(&mut self, memory: &Memory, wanted: bool) -> Result<(), Error> {
         if !self.queue.event_idx_enabled() {
-            self.store_flags(memory, self.mark.flags() | u16::from(!wanted))?;
+            self.flags().want_kicks(memory, wanted)?;
         } else if wanted {
             self.queue.enable_notification(&memory.ram)?;
         }

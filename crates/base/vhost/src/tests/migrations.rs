@@ -3,22 +3,22 @@
 use super::*;
 use crate::Life;
 
-const LOG_ALL: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();
+pub const LOG_ALL: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();
 
 impl Rig {
-    fn running() -> Self {
+    pub(super) fn running() -> Self {
         let mut rig = Self::new(true);
         rig.write_once();
         rig
     }
 
-    fn write_once(&mut self) {
+    pub(super) fn write_once(&mut self) {
         self.offer([write(0)]);
         self.take_all().0.into_iter().for_each(|it| self.finish(it));
         assert_eq!(self.answers().len(), 1);
     }
 
-    fn stop(&mut self) {
+    pub(super) fn stop(&mut self) {
         let frontend = self.client.frontend.clone();
         let qemu = thread::spawn(move || frontend.get_vring_base(0).unwrap());
         while !qemu.is_finished() {
@@ -28,7 +28,7 @@ impl Rig {
         }
     }
 
-    fn move_to_another_qemu(&mut self) {
+    pub(super) fn move_to_another_qemu(&mut self) {
         (self.client.memo, self.client.features) = (None, self.client.features & !LOG_ALL);
     }
 
@@ -39,11 +39,11 @@ impl Rig {
     }
 
     /// Returns whether QEMU is kept from running the guest.
-    fn redial_is_held(&mut self) -> bool {
+    pub(super) fn redial_is_held(&mut self) -> bool {
         let (mut device, socket) = device(&self.poll);
         thread::scope(|scope| {
             let qemu = scope.spawn(|| self.client.reconnect(socket));
-            while !qemu.is_finished() && !device.holds_qemu {
+            while !qemu.is_finished() && device.hold.is_none() {
                 device.converse().unwrap();
                 thread::yield_now();
             }
@@ -55,7 +55,7 @@ impl Rig {
         })
     }
 
-    fn redial_while_logging(&mut self) -> File {
+    pub(super) fn redial_while_logging(&mut self) -> File {
         self.client.features |= LOG_ALL;
         self.restart_gateway();
         self.begin_migration()
@@ -153,7 +153,8 @@ fn a_guest_that_was_paused_when_it_redialled_keeps_its_disk_once_the_log_has_bee
     rig.write_once();
     let log = rig.redial_while_logging();
     rig.device.may_be_paused = true;
-    assert!(rig.device.review_log().unwrap() && rig.device.has_unsent_pages());
+    rig.device.review_log().unwrap();
+    assert!(rig.device.watches_log() && rig.device.has_unsent_pages());
     log.write_all_at(&vec![0; log.metadata().unwrap().len() as usize], 0).unwrap();
     rig.device.review_log().unwrap();
     rig.arrive();

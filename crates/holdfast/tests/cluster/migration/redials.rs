@@ -26,12 +26,24 @@ struct Pair {
 
 impl Pair {
     fn new() -> Result<Self> {
-        let cluster = Cluster::up(spec_with("--gateways 2"))?;
+        Self::on(Cluster::up(spec_with("--gateways 2"))?, None)
+    }
+
+    /// The source may have a second disk, `data`, at the given gateway.
+    fn on(cluster: Cluster, data_at: Option<&str>) -> Result<Self> {
         cluster.run("volume create disk --size 64M")?;
         let image = Image::beside(&spec().program)?;
-        let disks = |gateway| Frontend::VhostUser.disks(&cluster, &["disk"], Some(gateway));
-        let source = Machine::boot(&image, &cluster, &disks("gateway1")?)?;
-        let held = [disks("gateway2")?, vec!["-S".into()]].concat();
+        let disks = |gateway, data_at: Option<&str>| {
+            let mut all = Frontend::VhostUser.disks(&cluster, &["disk"], Some(gateway))?;
+            if let Some(gateway) = data_at {
+                let command = "volume qemu-args data --json --vhost-user --target vdb --gateway";
+                let printed = cluster.run(&format!("{command} {gateway}"))?;
+                all.extend(serde_json::from_str::<Vec<String>>(&printed)?);
+            }
+            anyhow::Ok(all)
+        };
+        let source = Machine::boot(&image, &cluster, &disks("gateway1", data_at)?)?;
+        let held = [disks("gateway2", data_at.and(Some("gateway2")))?, vec!["-S".into()]].concat();
         let (destination, address) = Machine::receive(&image, &cluster, &held)?;
         Ok(Self { source, destination, address, cluster })
     }
@@ -159,6 +171,31 @@ fn a_guest_that_leaves_without_its_dirty_log_never_runs_and_a_reload_waits() -> 
         }
         let survivor = if is_killed { &mut pair.source } else { &mut pair.destination };
         survivor.run(&format!("{READ} && {}", write("newer")))?;
+        pair.cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// With two gateways, the first disk that the destination starts has no mark.
+#[test]
+fn a_stale_guest_writes_nothing_to_its_other_disk() -> Result<()> {
+    for data_at in ["gateway1", "gateway3"] {
+        let cluster = Cluster::up(spec_with("--gateways 3"))?;
+        cluster.run("volume create data --size 64M")?;
+        let mut pair = Pair::on(cluster, Some(data_at))?;
+        pair.begin()?;
+        pair.source.run(&READ.replace("vda", "vdb"))?;
+        pair.cluster.kill(&["gateway3"])?;
+        pair.write_without_a_gateway("older")?;
+        pair.finish()?;
+        pair.cluster.start(&["gateway1", "gateway3"])?;
+        pair.destination.monitor().send("cont", json!({}))?;
+        pair.await_log("gateway2", "while its gateway was away")?;
+        thread::sleep(Duration::from_secs(3));
+        pair.destination.kill()?;
+        pair.source.monitor().call("cont", json!({}))?;
+        pair.source.run(AWAIT_WRITE)?;
+        pair.source.run(&format!("{READ} && {}", write("newer")))?;
         pair.cluster.finish()?;
     }
     Ok(())

@@ -2,7 +2,8 @@
 //! docs/design/gateway.md explains it.
 //!
 //! Invariant: a guest's request is read, sent on and answered by one lane, which takes no lock
-//! to do so. Lanes share only the directory of sockets, when volumes come and go.
+//! to do so. Lanes share only the directory of sockets, when volumes come and go, and the marks of
+//! a vhost-user guest while it migrates.
 
 mod directory;
 mod frontend;
@@ -10,7 +11,6 @@ mod guest_process;
 mod lane_loop;
 mod ledger;
 mod mapped_region;
-mod migrations;
 mod notes;
 mod receipts;
 mod remote;
@@ -30,6 +30,7 @@ use holdfast_block::VolumeId;
 use holdfast_gateway::{Lane, Limits, Timing};
 use holdfast_map::{Endpoint, GatewayId, LaneId};
 use holdfast_trust::{Keyring, Role};
+use holdfast_vhost::Migrations;
 use holdfast_wire::control::{GatewayInfo, Incarnation};
 use mio::Waker;
 
@@ -110,7 +111,7 @@ struct Shared {
     /// One for each lane.
     doors: Vec<Door>,
     stopping: AtomicBool,
-    migrations: migrations::Migrations,
+    migrations: Migrations,
     receipts: receipts::Bequest,
     /// On their way from the last program to the lanes, or from the lanes to the next.
     idle_connections: Mutex<Vec<IdleConnection>>,
@@ -175,7 +176,7 @@ impl Gateway {
             keyring: keyring.clone(),
             doors,
             stopping: AtomicBool::new(false),
-            migrations: migrations::Migrations::default(),
+            migrations: Migrations::default(),
             receipts: receipts::Bequest::default(),
             idle_connections: Mutex::new(idle_connections),
         });
@@ -220,11 +221,14 @@ impl Gateway {
 
     /// Waits until no guest's migration depends on its present connection, or else for ten minutes.
     pub fn await_migrations(&self, termination: &mut Termination) -> Wish {
-        let (guests, began) = (self.shared.migrations.count(), Instant::now());
+        let (guests, began) = (self.shared.migrations.close_if_none(), Instant::now());
         if guests > 0 {
-            tracing::info!(guests, "the reload waits for migrations from this host to end");
+            tracing::info!(
+                guests,
+                "the reload waits for migrations to end, or for a stale guest's QEMU to be killed"
+            );
         }
-        while self.shared.migrations.count() > 0 && began.elapsed() < MIGRATION_PATIENCE {
+        while self.shared.migrations.close_if_none() > 0 && began.elapsed() < MIGRATION_PATIENCE {
             if termination.must_stop() {
                 return Wish::Stop;
             }

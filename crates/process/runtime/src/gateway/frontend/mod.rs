@@ -17,7 +17,7 @@ use std::sync::Arc;
 use holdfast_block::Time;
 use holdfast_gateway::{Asked, ClientId, Completion, Lane};
 use holdfast_nbd::server::Export;
-use holdfast_vhost::Closer;
+use holdfast_vhost::{Closer, Migrations};
 use mio::net::UnixStream;
 use mio::{Registry, Token};
 
@@ -25,7 +25,6 @@ pub use self::descriptors::refuse as refuse_descriptors;
 pub use self::idle::IdleConnection;
 pub use self::nbd::{Buffered, MOST_BUFFERED_BYTES, Negotiated};
 pub use self::translate::{ByFullName, contexts, departed, export, is_departed};
-use super::migrations::Migrations;
 
 const REQUESTS_PER_TURN: usize = 128;
 /// Set in a client's token, it stands for that client's bell.

@@ -15,7 +15,6 @@ use mio::net::UnixStream;
 use rustc_hash::FxHashMap;
 
 use super::{BELL, End, Frontend, Input, REQUESTS_PER_TURN, Seat, Signal, client_id, translate};
-use crate::gateway::migrations::{Migrant, Migrations};
 use crate::now;
 
 /// Of writes, which take time to copy even if the volume then refuses them.
@@ -26,6 +25,8 @@ const BYTES_PER_STEP: usize = 128;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often the lane is asked about requests that it has had held back.
 const REVIEW_PAUSE: Duration = Duration::from_millis(50);
+/// Between searches of the dirty log. One must end while QEMU makes one pass over the guest's memory.
+const LOG_PAUSE: Duration = Duration::from_millis(10);
 
 struct VhostUser {
     id: ClientId,
@@ -41,8 +42,7 @@ struct VhostUser {
     life: Life,
     stays: bool,
     review_at: Option<Time>,
-    migrations: Migrations,
-    migrant: Option<Migrant>,
+    log_at: Option<Time>,
     /// Of the writes that are half done, and wait for space.
     pins: FxHashMap<Tag, Pin>,
 }
@@ -51,7 +51,8 @@ pub fn open(socket: UnixStream, asked: Asked, seat: Seat) -> io::Result<Box<dyn 
     let Seat { token, registry, export, serial, closer, migrations, .. } = seat;
     let size_bytes = if translate::is_departed(&export) { 0 } else { export.size };
     let disk = Disk { name: export.name, serial, size_bytes, read_only: export.read_only };
-    let device = Device::new(socket, disk, closer, registry, [token, Token(token.0 | BELL)]);
+    let tokens = [token, Token(token.0 | BELL)];
+    let device = Device::new(socket, disk, closer, migrations, registry, tokens);
     Ok(Box::new(VhostUser {
         id: client_id(token),
         asked,
@@ -63,8 +64,7 @@ pub fn open(socket: UnixStream, asked: Asked, seat: Seat) -> io::Result<Box<dyn 
         life: Life::Here,
         stays: false,
         review_at: None,
-        migrations,
-        migrant: None,
+        log_at: None,
         pins: FxHashMap::default(),
     }))
 }
@@ -240,10 +240,12 @@ impl Frontend for VhostUser {
         if self.has_messages {
             self.converse(lane)?;
         }
-        self.migrant = self.device.has_unsent_pages().then(|| self.migrations.join());
-        let log_at = self.device.review_log()?.then(|| lane.now() + REVIEW_PAUSE);
+        if self.log_at.is_none_or(|at| at <= lane.now()) {
+            self.device.review_log()?;
+            self.log_at = self.device.watches_log().then(|| lane.now() + LOG_PAUSE);
+        }
         let at_once = self.has_messages.then(|| lane.now());
-        Ok([at_once, log_at, self.retry_at, self.review_at].into_iter().flatten().min())
+        Ok([at_once, self.log_at, self.retry_at, self.review_at].into_iter().flatten().min())
     }
 
     fn update(&mut self, export: &Export) {

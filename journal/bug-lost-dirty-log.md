@@ -21,8 +21,7 @@ The used ring alone is sent again, because `vhost_virtqueue_stop` unmaps it as w
 
 A separate model run that tested the fix found that the mark also barred a guest which was paused when it redialled, since its rings never stop. Its mark now goes once QEMU has read the log.
 
-**What is left.** The mark is cleared just before the last ring's stop is answered, and QEMU reads the log just after. A kill between the two goes unnoticed.
-So does one between the stops of two disks of one guest, if the second was idle throughout. Both were only read, and each is a few system calls wide.
+**What was left.** The mark was cleared just before the last ring's stop was answered, and each disk had its own. We took both gaps for a few system calls wide. [The second was not](bug-stale-guest-has-several-disks.md).
 
 **Tests.** `all_memory_is_sent_again_when_a_log_was_lost`, `a_guest_that_arrives_without_its_last_pages_does_not_run`, and with Linux
 `a_guest_that_leaves_without_its_dirty_log_never_runs_and_a_reload_waits` and `a_guest_keeps_what_it_read_though_its_gateway_goes_late_in_a_migration`.

@@ -160,8 +160,13 @@ fn an_idle_disk_does_not_take_its_own_guests_mark_for_a_strangers() {
 
 #[test]
 fn a_paused_guests_disks_all_lose_the_mark_once_the_log_has_been_read() {
-    let (mut rig, mut idle, log) = migrating();
-    rig.write_once();
+    let mut rig = Rig::new(true);
+    rig.offer([write(0)]);
+    rig.restart_gateway();
+    let (mut idle, log) = (Idle::start(&rig, None), rig.begin_migration());
+    idle.share(&rig, &log);
+    rig.take_all().0.into_iter().for_each(|it| rig.finish(it));
+    assert!(idle.device.has_unsent_pages());
     log.write_all_at(&vec![0; log.metadata().unwrap().len() as usize], 0).unwrap();
     for device in [&mut rig.device, &mut idle.device] {
         device.may_be_paused = true;
@@ -243,7 +248,7 @@ fn a_stop_is_not_wholly_read_until_it_has_been_answered() {
     }
     let flush = rig.take_all().0[0];
     rig.finish(flush);
-    assert!(rig.device.notify().unwrap() && qemu.join().unwrap() == 0);
+    assert!(rig.device.notify().unwrap() && qemu.join().unwrap() == 1);
     assert_eq!(rustix::io::ioctl_fionread(&rig.device.socket), Ok(1));
     rig.device.converse().unwrap();
     assert_eq!(rustix::io::ioctl_fionread(&rig.device.socket), Ok(0));

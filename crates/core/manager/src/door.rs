@@ -191,6 +191,7 @@ fn vet_volume(mut report: VolumeReport) -> VolumeReport {
         | VolumeState::Doubted
         | VolumeState::Serving
         | VolumeState::StoppedForSpace
+        | VolumeState::QueueBroken(_)
         | VolumeState::ShortOfMemory => {}
     }
     report

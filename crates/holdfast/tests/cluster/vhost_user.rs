@@ -1,6 +1,7 @@
 //! vhost-user-blk on a running cluster, with a real guest and with our own client.
 
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -42,6 +43,31 @@ fn await_answers(disk: &mut Client, count: usize) -> Result<()> {
 fn write(disk: &mut Client, data: &[u8]) -> Result<()> {
     let count = offer(disk, data)?;
     await_answers(disk, count)
+}
+
+#[test]
+fn status_names_a_queue_that_its_guest_has_broken() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let volume = cluster.volume("disk", "--size 1M")?;
+    cluster.run("snapshot create disk@monday")?;
+    let snapshot = cluster.run("volume uri disk@monday")?.trim().parse()?;
+    let await_status = |words: &str, is_said: bool| {
+        eventually(words, || {
+            let text = cluster.run("status")?;
+            Ok((text.contains(words) == is_said).then_some(()))
+        })
+    };
+    for (uri, words) in [(volume, "queue 0 of disk,"), (snapshot, "queue 0 of disk@monday,")] {
+        let mut disk = Client::connect(&socket(&uri))?;
+        // Its ring has 256 entries, and this is the count of those that are offered.
+        disk.memory().write_all_at(&1000_u16.to_le_bytes(), 4096 + 2)?;
+        // A request would mend that count, so it is the ring's start that has the gateway look.
+        disk.reconnect(UnixStream::connect(socket(&uri))?)?;
+        await_status(words, true)?;
+        disk.stop()?;
+        await_status(words, false)?;
+    }
+    cluster.finish()
 }
 
 #[test]

@@ -145,4 +145,6 @@ pub enum VolumeState {
     Doubted,
     /// It serves, but its guest has not got on since a write was refused for lack of space.
     StoppedForSpace,
+    /// It serves, but ignores this queue, which its vhost-user guest has corrupted. From release 4.
+    QueueBroken(u8),
 }

@@ -150,6 +150,10 @@ impl Attachment {
         (self.clients.into_keys().collect(), self.knocks.into_keys().collect())
     }
 
+    pub fn client_ids(&self) -> impl Iterator<Item = ClientId> {
+        self.clients.keys().copied()
+    }
+
     pub fn has_client(&self, id: ClientId) -> bool {
         self.clients.contains_key(&id)
     }

@@ -77,6 +77,7 @@ impl Lane {
             left_behind: None,
             access: Access::Parked,
             life: Life::Here,
+            broken_queue: None,
         };
         assert!(self.clients.insert(id, client).is_none(), "{id:?} is already in use");
         let knocked = self.attachments.get_mut(&volume).map(|it| it.knock(&mut self.cx, id, hello));
@@ -216,6 +217,15 @@ impl Lane {
             tracing::error!("a guest was restored beside another that runs on the same volume");
             self.bar(id);
         }
+    }
+
+    /// The first of the client's queues that get no answers until its guest resets the disk.
+    pub fn note_broken_queue(&mut self, id: ClientId, queue: Option<u8>) {
+        self.clients.entry(id).and_modify(|it| it.broken_queue = queue);
+    }
+
+    pub(super) fn broken_queue(&self, attachment: &Attachment) -> Option<u8> {
+        attachment.client_ids().find_map(|id| self.clients.get(&id)?.broken_queue)
     }
 
     /// A client that is [watched](Access::Watched) is about to write.

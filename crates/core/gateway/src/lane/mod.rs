@@ -47,6 +47,7 @@ struct Client {
     left_behind: Option<AttachmentId>,
     access: Access,
     life: Life,
+    broken_queue: Option<u8>,
 }
 
 pub struct Lane {

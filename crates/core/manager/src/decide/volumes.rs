@@ -420,7 +420,8 @@ pub fn state<'a>(
         Some(
             control::VolumeState::Serving
             | control::VolumeState::ShortOfMemory
-            | control::VolumeState::StoppedForSpace,
+            | control::VolumeState::StoppedForSpace
+            | control::VolumeState::QueueBroken(_),
         ) if sized => VolumeState::Serving,
         _ => VolumeState::Unconfirmed,
     };

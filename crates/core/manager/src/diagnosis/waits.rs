@@ -25,6 +25,7 @@ const LONG: Duration = Duration::from_secs(10);
 
 pub fn examine(view: View, status: &mut Status) {
     examine_guests(view, status);
+    examine_queues(view, status);
     let mut waits = BTreeMap::<_, Vec<_>>::new();
     for volume in view.map.volumes_by_name() {
         let (name, history) = (&volume.spec.name, &volume.history);
@@ -132,6 +133,24 @@ fn examine_guests(view: View, status: &mut Status) {
     for ((cause, remedy), names) in by_cause {
         let names = some("volume", &Vec::from_iter(names));
         status.critical(format!("The guests of {names} get no answers: {cause}."), remedy);
+    }
+}
+
+/// It is the guest's own doing, so any tenant could raise it. Hence it is not critical.
+fn examine_queues(view: View, status: &mut Status) {
+    let broken = BTreeSet::from_iter(view.volume_reports().filter_map(|(lane, report)| {
+        let control::VolumeState::QueueBroken(queue) = report.state else { return None };
+        let volume = view.map.served_as(lane.gateway, report.volume)?;
+        let snapshot = volume.history.exported_as(report.volume);
+        let snapshot = snapshot.map_or(String::new(), |it| format!("@{}", it.name));
+        Some(format!("{queue} of {}{snapshot}", volume.spec.name))
+    }));
+    if !broken.is_empty() {
+        let queues = some("vhost-user queue", &Vec::from_iter(broken));
+        status.warn(
+            format!("A guest gets no answers on {queues}, where it has broken virtio's rules."),
+            "Reboot the guest, or reload its disk's driver. Its gateway's log names the rule.",
+        );
     }
 }
 

@@ -113,6 +113,7 @@ impl VhostUser {
         self.has_messages = has_more?;
         self.review_life(lane)?;
         self.drop_idle_pins();
+        lane.note_broken_queue(self.id, self.device.broken_queue());
         // A ring that has just started may hold requests whose kick went to another gateway.
         self.watch()
     }
@@ -184,6 +185,7 @@ impl Frontend for VhostUser {
         }
         if has_settled {
             self.drop_idle_pins();
+            lane.note_broken_queue(self.id, self.device.broken_queue());
             self.has_answers = true;
         }
         self.review_life(lane)?;

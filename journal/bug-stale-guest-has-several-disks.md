@@ -37,15 +37,29 @@ It works across gateways, and costs those requests one exchange with QEMU.
 
 **The last byte of a stop stays unread** until the stop has been answered. The mark must go before that answer, and a kill between the two lost the log unnoticed. Now that kill gives QEMU `ECONNRESET`, after which it counts the disk as connected, and reads the log.
 
+## Tried with QEMU 10.0.2
+
+Each was one run, with a Linux guest that had read 31 MiB.
+
+| Fault | Release 3 | Now |
+|---|---|---|
+| A kill between two disks' stops | 7,936 blocks stale | The destination is held. |
+| A kill, from a debugger, between the mark's going and the stop's answer | 7,936 blocks stale | All are right. |
+| Both gateways are upgraded from release 3 under the guest, and the source's is reloaded again as it migrates | | All are right. |
+
 **The cost.** A reload also waits for an idle guest's migration, and for a held QEMU, which would run if its connection ended. A kill during the stops now holds the destination even if the kill falls between two disks of an idle guest.
 
 ## What is left
 
-All but the first were only read.
+- [Both gateways are away](bug-stale-guest-runs-on.md#what-is-left), or the destination's is killed or stopped while it holds QEMU. The guest then runs until it redials, and can write its NBD disks meanwhile. That last was only read.
+- The last disk to stop cannot bear the mark, and its back end is **killed** after the others have stopped and before it is asked to. That is so for an idle disk at a second gateway, a disk that the guest has lost, and another program's vhost-user device. `known_bug_a_last_disk_that_cannot_bear_the_mark...` shows the first two.
+- A **kill** in the instant between QEMU's request to begin logging and our reading it still aborts QEMU. The kernel then closes the socket, and no code of ours runs. Of 26 kills that were aimed within 3 ms of the start, with eight disks, one did that.
 
-- [Both gateways are away](bug-stale-guest-runs-on.md#what-is-left), or the destination's is killed or stopped while it holds QEMU. The guest then runs until it redials, and can write its NBD disks meanwhile.
-- The last disk to stop cannot bear the mark, and its back end is **killed** after the others have stopped and before it is asked to. That is so for an idle disk at a second gateway, a disk that the guest has lost, and another program's vhost-user device.
-- A **kill** in the instant between QEMU's request to begin logging and our reading it still aborts QEMU. The kernel then closes the socket, and no code of ours runs.
+| Against that abort | Why not |
+|---|---|
+| Answer that request before it is made | Only QEMU is known to make it next. Any other client would take the answer for another's. |
+| Hang up at the start of every migration, since a redial's failures are handled | Each guest would wait a second, and have its memory sent twice. |
+| Have another process hold the socket, and drain it | It would have to outlive the gateway, which its service manager kills with it. |
 
 **Tests.** `tests/disks.rs` in the `vhost` crate, and with Linux `a_stale_guest_writes_nothing_to_its_other_disk`. The planted bugs are `vhost-marks-one-disk-alone`, `vhost-late-disk-unmarked`, `vhost-cut-off-disk-forgotten`, `vhost-idle-disk-disowns-its-mark`,
 `vhost-reload-overlooks-an-idle-disk`, `vhost-reload-frees-a-stale-guest`, `vhost-first-start-passes-for-life`, `vhost-closes-with-a-request-unread` and `vhost-stop-is-read-whole`.

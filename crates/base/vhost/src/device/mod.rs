@@ -112,7 +112,7 @@ pub struct Device {
     /// QEMU stops the rings one by one. These are those that wait for the rest.
     stopped: Vec<Ring>,
     has_found_mark: bool,
-    is_stale: bool,
+    pub(crate) is_stale: bool,
     /// QEMU waits for a reply that it is not to get, and so does not run its guest.
     pub(crate) hold: Option<Hold>,
     memo: Option<Arc<Memo>>,

@@ -147,6 +147,28 @@ fn a_disk_keeps_its_mark_while_one_that_was_cut_off_may_have_the_log() {
 }
 
 #[test]
+#[should_panic = "nothing holds the guest"]
+fn known_bug_a_last_disk_that_cannot_bear_the_mark_loses_the_log_unnoticed() {
+    let is_held = [true, false].map(|is_at_another_gateway| {
+        let mut rig = Rig::running();
+        let log = rig.begin_migration();
+        if is_at_another_gateway {
+            rig.migrations = Migrations::default();
+        }
+        let mut idle = Idle::start(&rig, None);
+        idle.share(&rig, &log);
+        if !is_at_another_gateway {
+            idle.device.mark_as_lost().unwrap();
+        }
+        rig.write_once();
+        rig.stop();
+        rig.move_to_another_qemu();
+        rig.redial_is_held() || Idle::start(&rig, None).device.is_stale
+    });
+    assert!(is_held.contains(&true), "nothing holds the guest");
+}
+
+#[test]
 fn an_idle_disk_does_not_take_its_own_guests_mark_for_a_strangers() {
     let mut rig = Rig::running();
     drop(Idle::start(&rig, None));

@@ -1,16 +1,8 @@
 //! Invariant: a barrier covers what had been written when it was issued, and nothing that finished
 //! later. There is no dirty flag: each waiter compares its own number with a watermark.
 
-use std::time::Duration;
-
-use holdfast_block::Time;
-
 use super::Mark;
 use crate::io::Io;
-
-/// A drive flushes slowly if so many barriers in a row have each taken so long.
-const SLOW_IN_A_ROW: u32 = 8;
-const SLOW: Duration = Duration::from_millis(1);
 
 /// Names the first barrier issued after some moment.
 #[derive(Clone, Copy, Debug)]
@@ -22,20 +14,11 @@ pub struct Barriers {
     durable: Mark,
     completed: u64,
     requested: u64,
-    issued_at: Time,
-    slow_in_a_row: u32,
 }
 
 impl Barriers {
     pub fn new(durable: Mark) -> Self {
-        Self {
-            in_flight: None,
-            durable,
-            completed: 0,
-            requested: 0,
-            issued_at: Time(0),
-            slow_in_a_row: 0,
-        }
+        Self { in_flight: None, durable, completed: 0, requested: 0 }
     }
 
     pub fn durable(&self) -> Mark {
@@ -44,10 +27,6 @@ impl Barriers {
 
     pub fn in_flight(&self) -> bool {
         self.in_flight.is_some()
-    }
-
-    pub fn are_slow(&self) -> bool {
-        self.slow_in_a_row >= SLOW_IN_A_ROW
     }
 
     /// Asks for a barrier that covers every write that has completed by now.
@@ -64,18 +43,15 @@ impl Barriers {
     ///
     /// While a batch `is_landing`, a request waits to share that batch's barrier. One of its own
     /// would just miss the batch, and cost its commits a whole further flush.
-    pub fn poll(&mut self, now: Time, io: &mut Io, written: Mark, is_landing: bool) {
+    pub fn poll(&mut self, io: &mut Io, written: Mark, is_landing: bool) {
         let is_requested = self.requested > self.completed && !is_landing;
         if !self.in_flight() && (written > self.durable || is_requested) {
             self.in_flight = Some(written);
-            self.issued_at = now;
             io.barrier();
         }
     }
 
-    pub fn finish(&mut self, now: Time) {
-        let was_slow = now - self.issued_at >= SLOW;
-        self.slow_in_a_row = if was_slow { self.slow_in_a_row.saturating_add(1) } else { 0 };
+    pub fn finish(&mut self) {
         let covered = self.in_flight.take().expect("a barrier was in flight");
         self.completed += 1;
         self.raise(covered);

@@ -173,8 +173,8 @@ impl Journal {
         durable < self.end() && durable.saturating_sub(1) / ring < (self.end() - 1) / ring
     }
 
-    pub fn poll(&mut self, now: Time, io: &mut Io, throttle: bool) {
-        if self.is_hurried && self.may_start_batch() {
+    pub fn poll(&mut self, io: &mut Io, throttle: bool) {
+        if self.is_hurried && self.may_start_batch(io.sync_method()) {
             self.close_batch(io, throttle);
         }
         let durable = self.barriers.durable();
@@ -184,7 +184,7 @@ impl Journal {
             return;
         }
         let is_landing = self.expects_barrier(io.sync_method());
-        self.barriers.poll(now, io, self.written, is_landing);
+        self.barriers.poll(io, self.written, is_landing);
     }
 
     /// Whether a batch that is being written will have a barrier of its own as soon as it lands.
@@ -193,10 +193,11 @@ impl Journal {
     }
 
     /// A batch costs two requests and a journal block however small it is, so a small one gathers
-    /// more until those ahead of it are durable. Where flushes are slow it does not wait for them,
-    /// so that it is written by the time that the next can start.
-    fn may_start_batch(&self) -> bool {
-        let is_flushing = self.written > self.barriers.durable() && !self.barriers.are_slow();
+    /// more until the next barrier could take it. So each barrier has one frame, which is all that a seal
+    /// can announce before it exists. A second would wait for a further seal.
+    fn may_start_batch(&self, sync_method: SyncMethod) -> bool {
+        let is_flushing = self.written > self.barriers.durable()
+            || (sync_method == SyncMethod::Barrier && self.barriers.in_flight());
         let is_behind_another = self.batches_writing > 0 || is_flushing;
         let small = (self.layout.blocks / DRIVE_BLOCKS_PER_GATHERED).min(MAX_GATHERED_BLOCKS);
         let gathers = is_behind_another && (self.data.len() as u64) < small;
@@ -204,8 +205,8 @@ impl Journal {
     }
 
     /// Whether there are records that no other has come to take along.
-    pub fn has_only_unhurried(&self) -> bool {
-        !self.is_hurried && !self.records.is_empty() && self.may_start_batch()
+    pub fn has_only_unhurried(&self, io: &Io) -> bool {
+        !self.is_hurried && !self.records.is_empty() && self.may_start_batch(io.sync_method())
     }
 
     /// When those may have a write of their own.
@@ -259,8 +260,8 @@ impl Journal {
         }
     }
 
-    pub fn finish_barrier(&mut self, now: Time) {
-        self.barriers.finish(now);
+    pub fn finish_barrier(&mut self) {
+        self.barriers.finish();
         self.sealer.finish_barrier(&self.barriers);
     }
 

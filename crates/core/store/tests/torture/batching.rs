@@ -115,22 +115,46 @@ fn behind_another_batch_small_writes_gather_and_at_most_three_batches_are_writin
 }
 
 #[test]
-fn a_small_write_waits_for_a_barrier_unless_eight_in_a_row_have_been_slow() {
-    let mut it = ByHand::new();
-    let commit = |it: &mut ByHand, micros| {
-        it.write(1);
-        it.complete(|operation| !is_barrier(operation));
-        it.pass(Duration::from_micros(micros));
-        it.complete(is_barrier);
-    };
-    for (slow_barriers, is_written_at_once) in [(0, false), (7, false), (8, true), (0, false)] {
-        commit(&mut it, 999);
-        (0..slow_barriers).for_each(|_| commit(&mut it, 1000));
-        it.write(1);
-        it.complete(|operation| !is_barrier(operation));
-        assert_eq!(it.write(1), u64::from(is_written_at_once), "after {slow_barriers}");
-        it.complete(|_| true);
+fn however_slow_barriers_are_each_has_one_frame_and_a_write_waits_for_at_most_three() {
+    for micros in [10, 500, 2000, 20_000] {
+        let mut it = ByHand::new();
+        let before = (it.rig.store().stats(), it.rig.drive.counters().writes);
+        // Bursts, and gaps in which only a seal's barrier runs.
+        let arrivals = [1, 3, 0, 3, 3, 3, 3, 3, 3, 3, 3, 3, 0, 3, 0, 0, 0];
+        for (round, &writes) in arrivals.iter().enumerate() {
+            for _ in 0..writes {
+                it.write(1);
+                it.complete(|operation| !is_barrier(operation));
+            }
+            it.pass(Duration::from_micros(micros));
+            it.complete(is_barrier);
+            it.complete(|operation| !is_barrier(operation));
+            it.rig.start_one();
+            let of_the_last_two: usize = arrivals[round.saturating_sub(1)..=round].iter().sum();
+            assert!(it.rig.history.unacknowledged() <= of_the_last_two, "in round {round}");
+        }
+        let (after, bursts) = (it.rig.store().stats(), 12);
+        assert_eq!(after.journal_blocks - before.0.journal_blocks, bursts);
+        assert_eq!(after.seal_blocks - before.0.seal_blocks, bursts);
+        let requests = it.rig.drive.counters().writes - before.1;
+        assert!(
+            requests < 4 * bursts,
+            "{requests}, where a burst's data, frame and seal take one each"
+        );
     }
+}
+
+#[test]
+fn with_fua_a_small_write_does_not_wait_for_a_checkpoints_barrier() {
+    let mut it = ByHand::with_fua();
+    it.write(1);
+    it.rig.store().request_checkpoint();
+    for _ in 0..500 {
+        it.complete(|operation| !is_barrier(operation));
+        it.pass(Duration::from_micros(50));
+    }
+    assert!(it.holds(is_barrier));
+    assert_eq!(it.write(1), 1);
 }
 
 #[test]

@@ -14,4 +14,4 @@ Found by `stalls_stay_within_their_budgets`: 12 of its 100 seeds missed their ta
 
 **The cost.** A lone hiccup in a write now raises the limit by four times its length, and not eight.
 
-**What is left** is the price of seals. A failover is several commits in turn, and each takes one more flush. Eleven of the twelve late seeds had flushes of 0.5 to 4 ms.
+**What is left** is the price of seals. A failover is several commits in turn, and each takes one more flush. Eleven of the twelve late seeds had flushes of 0.5 to 4 ms. That guess was half right: [most late seeds had other causes](late-failovers.md).

@@ -99,6 +99,11 @@ impl Applier {
         self.unflushed.is_empty()
     }
 
+    /// The oldest operation that is not durable, and when it was applied.
+    pub fn oldest_unflushed(&self) -> Option<(Ticket, Time)> {
+        self.unflushed.front().map(|oldest| (oldest.ticket, oldest.applied))
+    }
+
     pub fn is_busy(&self) -> bool {
         self.owes_held || self.space.room == Room::Reclaiming
     }

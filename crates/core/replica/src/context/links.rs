@@ -92,6 +92,8 @@ struct Link {
     heard: Time,
     /// When its server is last known to have spoken to anyone else.
     heard_by_others: Time,
+    /// When a roll call, ours or another shard's, first named its server as missing.
+    missed: Time,
     pinged: Time,
     /// When the first ping since its last answer was sent.
     first_ping: Option<Time>,
@@ -374,6 +376,9 @@ impl Links {
         // A peer that is still talking may only have our question in a queue.
         let silence = owed.min(now - link.heard.max(link.heard_by_others));
         let is_abnormal = match (link.is_connected, link.peer.is_follower) {
+            (true, _) | (_, false) if link.has_long_been_missed(now, short, timing) => {
+                silence > short / 2
+            }
             (true, _) => silence > short,
             // A handshake takes several round trips, and TCP alone repairs its lost packets. That
             // is worth waiting for if a copy would be dropped, but not for the sake of a standby.
@@ -402,6 +407,7 @@ impl Link {
             is_connected: false,
             heard: Time::default(),
             heard_by_others: Time::default(),
+            missed: Time::default(),
             pinged: Time::default(),
             first_ping: None,
             delays: Peak::default(),

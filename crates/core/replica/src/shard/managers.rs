@@ -27,6 +27,8 @@ pub struct Managers {
     /// The proposals of the last heartbeat, with when each was sent, to whom, and its turn. They go to
     /// another manager as soon as theirs seems to be gone.
     proposed: Vec<(Time, ManagerId, InTurn)>,
+    /// Likewise for those that name no witness, which travel alone.
+    unwitnessed: Vec<(Time, ManagerId, ToManager)>,
 }
 
 impl Managers {
@@ -39,6 +41,7 @@ impl Managers {
             pinged_before: Time::default(),
             reported: None,
             proposed: Vec::new(),
+            unwitnessed: Vec::new(),
         }
     }
 
@@ -69,6 +72,7 @@ impl Managers {
     pub fn tick(&mut self, shared: &mut Shared) {
         let Shared { now, timing, links, .. } = &*shared;
         self.proposed.retain(|&(sent, ..)| *now - sent < timing.heartbeat);
+        self.unwitnessed.retain(|&(sent, ..)| *now - sent < timing.heartbeat);
         if *now - self.pinged >= timing.heartbeat && links.in_doubt(*now, timing) {
             self.ping(shared);
         }
@@ -138,16 +142,22 @@ impl Managers {
             self.to_all(shared, &Message::ToManager(request));
         }
         let post = &shared.post;
-        if post.proposals.is_empty() && post.for_manager.is_empty() && self.proposed.is_empty() {
+        let awaits_none = self.proposed.is_empty() && self.unwitnessed.is_empty();
+        if post.proposals.is_empty() && post.for_manager.is_empty() && awaits_none {
             return;
         }
+        let is_unwitnessed = |it: &&ToManager| matches!(it, ToManager::ProposeUnwitnessed(..));
+        let proposes =
+            !post.proposals.is_empty() || post.for_manager.iter().any(|it| is_unwitnessed(&it));
         // If the manager that gets them is silent, that then shows before the copies repeat them.
-        if !post.proposals.is_empty() && shared.now - self.pinged >= shared.timing.redial() {
+        if proposes && shared.now - self.pinged >= shared.timing.redial() {
             self.ping(shared);
         }
         let (alive, post) = (self.alive(shared.now, &shared.timing), &mut shared.post);
         let lost = self.proposed.extract_if(.., |(_, manager, _)| !alive.contains(manager));
         post.proposals.extend(lost.map(|(.., proposal)| proposal));
+        let lost = self.unwitnessed.extract_if(.., |(_, manager, _)| !alive.contains(manager));
+        post.for_manager.extend(lost.map(|(.., proposal)| proposal));
         if post.proposals.is_empty() && post.for_manager.is_empty() {
             return;
         }
@@ -159,6 +169,8 @@ impl Managers {
             let its: Vec<_> = proposals.extract_if(.., |it| is_its(it.0)).collect();
             let others = if is_its(self.turn) { take(&mut requests) } else { Vec::new() };
             self.proposed.extend(its.iter().map(|it| (shared.now, manager, it.clone())));
+            let unwitnessed = others.iter().filter(is_unwitnessed);
+            self.unwitnessed.extend(unwitnessed.map(|it| (shared.now, manager, it.clone())));
             let its: Vec<_> = its.into_iter().map(|(_, proposal)| proposal).collect();
             for request in
                 others.into_iter().chain((!its.is_empty()).then_some(ToManager::Propose(its)))
@@ -206,6 +218,20 @@ mod tests {
         let (mut managers, mut shared) = after_proposing();
         managers.handle_down(IDS[1]);
         assert_eq!(proposed_to(&mut managers, &mut shared), [Endpoint::Manager(IDS[0])]);
+    }
+
+    #[test]
+    fn a_proposal_that_names_no_witness_does_so_too() {
+        let (mut managers, mut shared) = after_proposing();
+        let (.., (_, (author, proposal))) = managers.proposed.remove(0);
+        shared.now = shared.now + Duration::from_secs(1);
+        IDS.into_iter().for_each(|id| managers.handle_pong(id, managers.pinged));
+        shared.post.for_manager.push(ToManager::ProposeUnwitnessed(author, proposal));
+        assert_eq!(proposed_to(&mut managers, &mut shared), [Endpoint::Manager(IDS[2])]);
+        managers.handle_pong(IDS[1], shared.now);
+        assert_eq!(proposed_to(&mut managers, &mut shared), []);
+        shared.now = shared.now + shared.timing.redial();
+        assert_eq!(proposed_to(&mut managers, &mut shared), [Endpoint::Manager(IDS[1])]);
     }
 
     #[test]

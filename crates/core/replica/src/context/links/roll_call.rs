@@ -2,7 +2,8 @@
 //! they still hear from its server.
 //!
 //! Invariant: the answers can only lengthen the wait for a peer up to the long silence, so a peer that
-//! lies about what it has heard delays a failover no more than one that says nothing.
+//! lies about what it has heard delays a failover no more than one that says nothing. Another shard's call
+//! can halve our wait, but nobody is given up without having missed our own.
 
 use std::time::Duration;
 
@@ -28,20 +29,35 @@ impl Links {
         missing.sort_unstable();
         missing.dedup();
         missing.truncate(MOST_MISSING);
+        let is_overdue =
+            |link: &Link| link.owed_for(now) >= self.short_silence(link, now, timing) / 2;
+        let overdue = self.peers.iter().filter(|(_, link)| is_overdue(link));
+        let mut overdue = Vec::from_iter(overdue.map(|(shard, _)| shard.server));
+        overdue.sort_unstable();
+        self.note_missing(now, &overdue, timing);
         for (&shard, link) in self.peers.iter_mut().filter(|(_, link)| link.is_in_touch()) {
             link.ask(now, shard, Message::RollCall { sent: now.0, missing: missing.clone() }, post);
         }
     }
 
+    fn note_missing(&mut self, now: Time, missing: &[ServerId], timing: &Timing) {
+        for (shard, link) in &mut self.peers {
+            if missing.binary_search(&shard.server).is_ok() && !link.is_missed(now, timing) {
+                link.missed = now;
+            }
+        }
+    }
+
     /// Says which of the missing servers have lately spoken to us, and then answers as to a ping.
     pub fn answer_roll_call(
-        &self,
+        &mut self,
         (sent, now): (u64, Time),
         caller: ShardId,
         missing: &[ServerId],
         timing: &Timing,
         post: &mut Post,
     ) {
+        self.note_missing(now, missing, timing);
         let is_recent = |link: &Link| now - link.heard < timing.silence;
         let recent = self.peers.iter().filter(|(_, link)| is_recent(link));
         let asked_for = recent.filter(|(it, _)| missing.binary_search(&it.server).is_ok());
@@ -94,6 +110,18 @@ impl Links {
 }
 
 impl Link {
+    fn is_missed(&self, now: Time, timing: &Timing) -> bool {
+        let heard = self.heard.max(self.heard_by_others).max(self.echoed);
+        self.missed > heard && now - self.missed < timing.silence
+    }
+
+    /// Whether half a short silence has passed since a roll call, which comes after the first half. Whoever
+    /// comes to need that server only now does not wait the whole of another.
+    pub(super) fn has_long_been_missed(&self, now: Time, short: Duration, timing: &Timing) -> bool {
+        let is_unheard = now - self.heard.max(self.heard_by_others) > short;
+        self.is_missed(now, timing) && now - self.missed > short / 2 && is_unheard
+    }
+
     /// One roll call serves all peers that had been quiet for a while when it was made. In an overload
     /// it convicts nobody, but shows that the idle peers are slow too.
     ///

@@ -134,6 +134,27 @@ fn a_server_is_silent_only_from_when_others_last_heard_it() {
 }
 
 #[test]
+fn a_server_that_another_shard_has_long_missed_gets_half_the_silence() {
+    let time_to_give_up = |missed_for: u64, has_spoken_since: bool, answering| {
+        let (mut it, timing) = (Watcher::new(), &Timing::default());
+        let (call, missing) = (at(1001), [VICTIM.server]);
+        it.links.answer_roll_call((0, call), PEERS[2], &missing, timing, &mut it.post);
+        if has_spoken_since {
+            it.links.handle_sign_of_life(at(1002), VICTIM, timing, &mut it.post);
+        }
+        it.now += missed_for;
+        it.time_to_give_up(answering, false)
+    };
+    assert_eq!(
+        [2, 20, 300, 500].map(|it| time_to_give_up(it, false, &PEERS[2..])),
+        [50, 50, 50, 80]
+    );
+    assert_eq!(time_to_give_up(20, true, &PEERS[2..]), 80);
+    assert_eq!(time_to_give_up(20, false, &[]), 410, "it has missed no roll call of ours");
+    assert_eq!(time_to_give_up(20, false, &PEERS[1..]), 410, "its server is there");
+}
+
+#[test]
 fn measured_delays_lengthen_the_silence_until_they_are_forgotten() {
     let after = |story: fn(&mut Watcher)| {
         let mut watcher = Watcher::new();
@@ -226,6 +247,21 @@ fn a_drive_is_not_silent_for_our_own_pause_or_while_all_writes_are_slow() {
         it.pass(pause);
         it.shared.links.note_own_delay(it.shared.now, pause, &Timing::default());
     }));
+}
+
+#[test]
+fn a_drive_that_is_already_silent_must_still_be_late_with_this_write() {
+    let is_silent = |waited, lagged, writes_take| {
+        let mut it = Fixture::new(fixture::record(&[A, B, C], &[]));
+        let since = it.shared.now;
+        it.shared.note_write_delay(Duration::from_millis(writes_take));
+        it.pass(Duration::from_millis(waited));
+        it.cx().was_drive_silent_already(B, since, Duration::from_millis(lagged))
+    };
+    assert!(is_silent(10, 80, 1));
+    assert!(!is_silent(5, 80, 1));
+    assert!(!is_silent(60, 70, 1), "it is only slow");
+    assert!(!is_silent(60, 80, 25), "all drives are slow");
 }
 
 #[test]

@@ -114,7 +114,9 @@ impl Serving {
 
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let reading_since = self.reads.in_store_since();
-        if reading_since.is_some_and(|since| cx.now() - since > cx.timing().retry()) {
+        let is_overdue =
+            |since| cx.now() - since > (cx.drive_silence(cx.me()) / 4).min(cx.timing().retry());
+        if reading_since.is_some_and(is_overdue) {
             self.sequencer.sound_out(cx);
         }
         if self.sequencer.room() == Room::Plenty {

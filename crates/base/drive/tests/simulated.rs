@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_drive::blocking::{execute, wait};
-use holdfast_drive::sim::{Faults, Image, Latency, Sector, SimConfig, SimDrive, UNREADABLE};
+use holdfast_drive::sim::{Cut, Faults, Image, Latency, Sector, SimConfig, SimDrive, UNREADABLE};
 use holdfast_drive::{Buffer, Drive, DriveError, Operation, Request};
 
 struct Rig {
@@ -146,6 +146,47 @@ fn small_sectors_tear_anywhere_and_spare_the_neighbours() {
         garbage += u32::from(sectors[0] != [0; 512] && sectors[0] != [1; 512]);
     }
     assert!(not_a_prefix > 0 && garbage > 0);
+}
+
+#[test]
+fn a_clean_cut_leaves_each_sector_old_or_new() {
+    let mut mixtures = BTreeSet::new();
+    for seed in 0..1000 {
+        let mut drive =
+            SimDrive::new(1, SimConfig { seed, cut: Cut::Clean, ..SimConfig::default() });
+        for operation in [write(0, 1, true), write(0, 2, false)] {
+            execute(&mut drive, &mut Time(0), operation).unwrap();
+        }
+        assert_eq!(drive.power_cut().unreadable, 0);
+        let sectors = Vec::from_iter(drive.image().block(0).chunks(512));
+        assert!(sectors.iter().all(|it| *it == [1; 512] || *it == [2; 512]));
+        mixtures.insert(Vec::from_iter(sectors.iter().map(|it| it[0])));
+    }
+    assert!(mixtures.len() > 20, "only {} ways to tear", mixtures.len());
+}
+
+#[test]
+fn a_harsh_drive_queues_fua_and_serves_nothing_while_it_flushes() {
+    let micros = |latency: &str, rounds: Vec<Vec<Operation>>| {
+        let config = SimConfig { latency: latency.parse().unwrap(), ..SimConfig::default() };
+        let (mut drive, mut now) = (SimDrive::new(8, config), Time(0));
+        for (tag, round) in (0..).zip(rounds) {
+            round.into_iter().for_each(|operation| drive.submit(now, Request { tag, operation }));
+            now = now + Duration::from_micros(100);
+            while drive.poll(now).is_some() {}
+        }
+        Vec::from_iter(std::iter::from_fn(|| wait(&mut drive, &mut now).map(|_| now.0 / 1000)))
+    };
+    let with_fua = || vec![vec![write(0, 1, true), write(1, 1, true)], vec![write(2, 1, true)]];
+    assert_eq!(micros("2ms", with_fua()), [2000, 2000, 2100]);
+    assert_eq!(
+        micros("2ms-harsh", with_fua()),
+        [2000, 4000, 4000],
+        "the second has missed a flush"
+    );
+    let read_behind = || vec![vec![write(0, 1, false)], vec![Operation::Barrier], vec![read(0)]];
+    assert_eq!(micros("2ms", read_behind()), [2100]);
+    assert_eq!(micros("2ms-harsh", read_behind()), [2108, 2108]);
 }
 
 #[test]

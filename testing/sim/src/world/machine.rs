@@ -133,6 +133,7 @@ impl World<'_> {
             let config = SimConfig {
                 seed: self.dice.word(),
                 sector: self.dice.pick(&[Sector::Bytes512, Sector::Bytes4096]),
+                cut: Default::default(),
                 latency: self.scenario.physics.drive,
                 power_loss_protection: self.dice.chance(0.05),
             };

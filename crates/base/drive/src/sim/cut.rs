@@ -12,9 +12,9 @@ use rand::{Rng, RngCore};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::Random;
 use super::image::Page;
 use super::medium::{Cached, Medium};
+use super::{Random, SimConfig};
 
 /// The unit that a power cut cannot tear.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +31,16 @@ impl Sector {
             Self::Bytes4096 => BLOCK_BYTES,
         }
     }
+}
+
+/// The worst that a power cut does to a sector that is being written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Cut {
+    /// It may hold garbage, or be unreadable.
+    #[default]
+    Dirty,
+    /// It is old or new.
+    Clean,
 }
 
 /// What became of the writes that were cached or in flight.
@@ -98,11 +108,11 @@ pub(super) fn steps(cached: Vec<Cached>, mut current: impl FnMut(u64) -> Page) -
     steps
 }
 
-/// Loses the cache. One cut in three also leaves blocks that were being written unreadable: just
+/// Loses the cache. One dirty cut in three also leaves blocks that were being written unreadable: just
 /// one, or each with some chance, or all of them.
 pub(super) fn cut_power(
     medium: &mut impl Medium,
-    sector: Sector,
+    config: SimConfig,
     random: &mut Random,
 ) -> io::Result<CutReport> {
     let mut exposed = BTreeSet::new();
@@ -110,9 +120,9 @@ pub(super) fn cut_power(
         _ = if forced { exposed.remove(&block) } else { exposed.insert(block) };
     }
     let mut ruined = Vec::from_iter(exposed);
-    let report = lose_cache(medium, sector, random)?;
+    let report = lose_cache(medium, config, random)?;
     match random.random_range(0..12) {
-        _ if ruined.is_empty() => {}
+        _ if ruined.is_empty() || config.cut == Cut::Clean => ruined.clear(),
         0..=1 => ruined = vec![ruined[random.random_range(0..ruined.len())]],
         2 => ruined.retain(|_| random.random_bool(0.3)),
         3 => {}
@@ -125,7 +135,7 @@ pub(super) fn cut_power(
 /// Keeps, drops or tears each volatile write, and leaves the cache empty.
 pub(super) fn lose_cache(
     medium: &mut impl Medium,
-    sector: Sector,
+    SimConfig { sector, cut, .. }: SimConfig,
     random: &mut Random,
 ) -> io::Result<CutReport> {
     let mut unreadable = Ok(());
@@ -153,7 +163,7 @@ pub(super) fn lose_cache(
             Fate::Dropped => report.dropped += 1,
             Fate::Torn => report.torn += 1,
         }
-        let tear = (fate == Fate::Torn).then(|| Tear::draw(random));
+        let tear = (fate == Fate::Torn).then(|| Tear::draw(cut, random));
         for Step { cached, after } in *write {
             let page = outcome.entry(cached.block).or_insert_with(|| cached.before.clone());
             match &tear {
@@ -204,8 +214,8 @@ struct Tear {
 }
 
 impl Tear {
-    fn draw(random: &mut Random) -> Self {
-        let garbage = if random.random_ratio(1, 4) { 0.1 } else { 0.0 };
+    fn draw(cut: Cut, random: &mut Random) -> Self {
+        let garbage = if random.random_ratio(1, 4) && cut == Cut::Dirty { 0.1 } else { 0.0 };
         Self { lands: random.random_range(0.3..0.95), garbage }
     }
 

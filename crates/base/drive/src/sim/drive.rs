@@ -13,7 +13,7 @@ use holdfast_block::{BLOCK_BYTES, Time};
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
-use super::cut::{self, CutReport, Sector, UNREADABLE};
+use super::cut::{self, Cut, CutReport, Sector, UNREADABLE};
 use super::{Counters, Faults, Latency, Medium, Memory, Random};
 use crate::{Buffer, Completion, Drive, DriveError, Operation, Request, SyncMethod};
 
@@ -21,6 +21,7 @@ use crate::{Buffer, Completion, Drive, DriveError, Operation, Request, SyncMetho
 pub struct SimConfig {
     pub seed: u64,
     pub sector: Sector,
+    pub cut: Cut,
     pub latency: Latency,
     /// A power cut spares the cache, and harms only writes in flight.
     // Models a drive whose cache survives; there is no gain to measure. No reason for the default
@@ -61,6 +62,8 @@ pub struct SimDrive<M = Memory> {
     latest_completed: u64,
     /// When the last barrier that was scheduled starts and ends.
     flushing: (Time, Time),
+    /// The writes that had completed when it was scheduled.
+    flushing_mark: u64,
     /// When the next request may start, while their rate is limited.
     next_turn: Time,
 }
@@ -80,6 +83,7 @@ impl<M: Medium> SimDrive<M> {
             submitted: 0,
             latest_completed: 0,
             flushing: Default::default(),
+            flushing_mark: 0,
             next_turn: Time::default(),
         }
     }
@@ -125,7 +129,7 @@ impl<M: Medium> SimDrive<M> {
     }
 
     pub(super) fn cut_power(&mut self) -> io::Result<CutReport> {
-        let report = cut::cut_power(&mut self.medium, self.config.sector, &mut self.random)?;
+        let report = cut::cut_power(&mut self.medium, self.config, &mut self.random)?;
         self.counters.volatile_writes += report;
         Ok(report)
     }
@@ -191,10 +195,12 @@ impl<M: Medium> SimDrive<M> {
     fn completion_time(&mut self, now: Time, operation: &Operation) -> Time {
         let now = self.take_turn(now);
         let latency = self.config.latency;
+        let is_fua = matches!(operation, Operation::Write { fua: true, .. });
+        let is_barrier = matches!(operation, Operation::Barrier);
         let random = &mut self.random;
         let mut span = match operation {
             Operation::Read { .. } => latency.read.draw(random),
-            Operation::Write { fua: false, .. } => latency.write.draw(random),
+            Operation::Write { fua, .. } if !fua || latency.is_harsh => latency.write.draw(random),
             Operation::Write { .. } => latency.write.draw(random) + latency.barrier.draw(random),
             Operation::Discard { .. } => latency.write.draw(random) * DISCARD_IN_WRITES,
             Operation::Barrier => {
@@ -206,15 +212,32 @@ impl<M: Medium> SimDrive<M> {
             span *= Latency::STRAGGLE;
         }
         let mut due = now + span;
-        if latency.barriers_queue && matches!(operation, Operation::Barrier) {
+        if latency.barriers_queue && is_barrier {
+            due = self.queue_flush(now, span);
+        } else if latency.is_harsh {
             let (start, end) = self.flushing;
-            if start <= now {
-                self.flushing = (end.max(now), end.max(now) + span);
+            due = if now < start { start } else { end.max(now) } + span;
+            if is_fua {
+                let span = latency.barrier.draw(&mut self.random);
+                due = if start == due && end > due { end } else { self.queue_flush(due, span) };
             }
-            due = self.flushing.1;
         }
         self.counters.delayed += u64::from(self.faults.delay_micros > 0);
         due + Duration::from_micros(self.faults.delay_micros)
+    }
+
+    /// When a flush that is asked for `at` that time ends. It shares one that has yet to start.
+    fn queue_flush(&mut self, at: Time, mut span: Duration) -> Time {
+        let (start, end) = self.flushing;
+        if start <= at {
+            let mark = self.medium.mark();
+            let dirty = mark.saturating_sub(std::mem::replace(&mut self.flushing_mark, mark));
+            if self.config.latency.is_harsh {
+                span += Latency::PER_DIRTY_BLOCK * dirty as u32;
+            }
+            self.flushing = (end.max(at), end.max(at) + span);
+        }
+        self.flushing.1
     }
 
     fn read(&mut self, block: u64, buffer: &mut Buffer) -> Result<(), DriveError> {
@@ -300,7 +323,7 @@ impl<M: Medium> SimDrive<M> {
         if self.happens(self.faults.barrier_error) {
             self.counters.barrier_errors += 1;
             self.counters.volatile_writes +=
-                cut::lose_cache(&mut self.medium, self.config.sector, &mut self.random)?;
+                cut::lose_cache(&mut self.medium, self.config, &mut self.random)?;
             return Err(DriveError::IO);
         }
         if self.happens(self.faults.ignored_barrier) {

@@ -35,12 +35,19 @@ pub struct Latency {
     pub barrier: Span,
     /// Barriers run one at a time, and those that had to wait share the next, as under Linux.
     pub barriers_queue: bool,
+    /// As a SATA drive under Linux: a write with FUA is followed by a barrier that queues, nothing else is served
+    /// during a barrier, and each takes [`Latency::PER_DIRTY_BLOCK`] longer for each block that it saves.
+    // Off, the drive is as kind as NVMe with FUA of its own can be. Turn it on for the other bound of any
+    // figure. See journal/shadows.md.
+    pub is_harsh: bool,
     /// One request in this many takes [`Latency::STRAGGLE`] times as long. 0 for none.
     pub straggler_one_in: u32,
 }
 
 impl Latency {
     pub const STRAGGLE: u32 = 20;
+    /// 500 MB a second.
+    pub const PER_DIRTY_BLOCK: Duration = Duration::from_micros(8);
 
     pub const INSTANT: Self = Self::class((0, 0), (0, 0), (0, 0));
     pub const DATACENTER_NVME: Self = Self::class((60, 100), (15, 40), (1, 12));
@@ -66,6 +73,7 @@ impl Latency {
             write: Span::micros(write.0, write.1),
             barrier: Span::micros(barrier.0, barrier.1),
             barriers_queue: true,
+            is_harsh: false,
             straggler_one_in: 0,
         }
     }
@@ -82,6 +90,9 @@ impl FromStr for Latency {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        if let Some(kinder) = text.strip_suffix("-harsh") {
+            return Ok(Self { is_harsh: true, barriers_queue: true, ..kinder.parse()? });
+        }
         Ok(match text {
             "instant" => Self::INSTANT,
             "datacenter-nvme" => Self::DATACENTER_NVME,
@@ -92,7 +103,7 @@ impl FromStr for Latency {
             _ => Self::flushing_in(humantime::parse_duration(text).map_err(|_| {
                 format!(
                     "`{text}` is not a drive latency; give a flush time such as 2ms, or instant, \
-                     datacenter-nvme, consumer-nvme, sata-ssd, hdd or erratic"
+                     datacenter-nvme, consumer-nvme, sata-ssd, hdd or erratic; any may end in -harsh"
                 )
             })?),
         })

@@ -15,7 +15,7 @@ mod medium;
 mod memory;
 mod process;
 
-pub use cut::{CutReport, Sector, UNREADABLE};
+pub use cut::{Cut, CutReport, Sector, UNREADABLE};
 pub use drive::{SimConfig, SimDrive};
 pub use faults::{Counters, Faults};
 pub use image::Image;

@@ -9,7 +9,7 @@
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
 //! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`], [`starts`], [`answers`] and [`councils`] to
 //! models of their own. So is [`attachments`], which alone takes some of its steps from the product.
-//! [`seals`] judges a drive's last write, and [`marks`] a group that has gone back.
+//! [`seals`] and [`shadows`] judge a drive's last write, and [`marks`] a group that has gone back.
 
 pub mod answers;
 pub mod attachments;
@@ -23,6 +23,7 @@ mod properties;
 pub mod quorums;
 mod rules;
 pub mod seals;
+pub mod shadows;
 pub mod splits;
 pub mod starts;
 mod state;

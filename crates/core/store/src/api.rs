@@ -240,6 +240,8 @@ pub enum OpenError {
         "durable changes are missing because {what} is damaged; other copies must restore them"
     )]
     HistoryLost { what: String },
+    #[error("the drive cannot be given shadows, because {why}; nothing was changed")]
+    NoShadows { why: &'static str },
     #[error(transparent)]
     Failed(#[from] Failure),
 }
@@ -265,4 +267,10 @@ pub struct OpenOptions {
     // a device with no cache, but cut the best rate by 40% on a disk with a cache and no native
     // FUA. Pick it for a drive that has it natively, or has no cache. See journal/fua.md.
     pub sync_method: SyncMethod,
+    /// Declares whether a cut leaves each of the drive's sectors old or new, and so chooses its
+    /// [`Proof`](crate::Proof). The drive keeps that for later openings.
+    // Shadows save a commit one of its two flushes, and write small batches twice. Off because a drive whose
+    // cuts leave garbage would then often make its group wait. Turn it on for a drive that flushes slowly and
+    // is known to tear cleanly. See journal/shadows.md.
+    pub tears_cleanly: Option<bool>,
 }

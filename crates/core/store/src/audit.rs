@@ -208,7 +208,7 @@ impl Auditor {
         }
         // What lies beneath a lost node is unknown, so nothing can be expected to add up.
         if report.lost_nodes == 0 {
-            report.leaked = unnamed;
+            report.leaked = unnamed.saturating_sub(state.superblock.blocks_for_shadows());
             report.wrong_sums = self.wrong_sums(state);
         }
         report

@@ -55,6 +55,7 @@ impl Format {
             dropped_at: None,
             index: Default::default(),
             spill: None,
+            proof: Default::default(),
             sessions: Vec::new(),
         };
         // Every slot, so that no superblock of an earlier store survives.

@@ -35,6 +35,7 @@ pub use api::*;
 pub use disk::layout::{Layout, OWNER_ADDRESS, PROBE_ADDRESSES, SEAL_ADDRESSES, Tuning};
 pub use disk::mark::Mark;
 pub use disk::rows::LayerBlocks;
+pub use disk::shadow::Proof;
 pub use disk::superblock::FORMAT_VERSION;
 pub use format::Format;
 pub use owner::{LONGEST_HOST_ID, LONGEST_SERVER_NAME, Label, Opener, Owner};

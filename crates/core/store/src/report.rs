@@ -16,6 +16,7 @@ pub struct Stats {
     pub extra_medium_pieces: u64,
     pub extra_large_pieces: u64,
     pub journal_blocks: u64,
+    /// Shadows too.
     pub seal_blocks: u64,
     pub index_blocks: u64,
     /// Pages and superblocks.

@@ -332,6 +332,7 @@ impl Drive {
             salvage: true,
             entropy: shared.nonce(),
             sync_method: self.device.sync_method,
+            tears_cleanly: None,
         };
         (config.recover)(Recovery::new(self.device.blocks, options))
     }

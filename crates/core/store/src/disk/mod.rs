@@ -11,6 +11,7 @@ pub mod node;
 pub mod record;
 pub mod rows;
 pub mod seal;
+pub mod shadow;
 pub mod signpost;
 pub mod slot;
 pub mod spill;

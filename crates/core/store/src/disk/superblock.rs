@@ -10,6 +10,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligne
 
 use super::layout::{Layout, MAX_ROOT_PAGES, SUPERBLOCK_SLOTS, Tuning};
 use super::node::{NodeRef, Totals, Tree};
+use super::shadow::Proof;
 use crate::{Identity, Label, Owner};
 
 const FORMAT: Format = Format::new(
@@ -87,6 +88,8 @@ pub struct Superblock {
     pub index: Tree,
     /// Its first block, if there is one.
     pub spill: Option<NodeRef>,
+    /// The last session's.
+    pub proof: Proof,
     /// Oldest first.
     pub sessions: Vec<Session>,
 }
@@ -129,6 +132,10 @@ impl Superblock {
         Label { drive, format, owner, is_new: self.sessions.is_empty() }
     }
 
+    pub fn blocks_for_shadows(&self) -> u64 {
+        self.proof.places().map_or(0, |_| 2 * self.layout.shadow_blocks())
+    }
+
     pub fn session_of(&self, sequence: u64) -> Option<u64> {
         self.sessions.iter().rfind(|session| session.first <= sequence).map(|session| session.id)
     }
@@ -142,6 +149,7 @@ impl Superblock {
 
     pub fn encode(&self) -> [u8; BLOCK_BYTES] {
         let roots = (self.index, self.spill, Since::<2, _>((self.owner.clone(), self.dropped_at)));
+        let roots = (roots, Since::<4, _>(self.proof));
         let (release, tuning) = (self.release.raised_for(&roots), self.layout.tuning);
         let mut fields = Fields {
             magic: MAGIC,
@@ -213,7 +221,8 @@ impl Superblock {
         let sessions = fields.sessions.get(..fields.session_count.get() as usize)?.iter();
         let layout = Layout::new(fields.blocks.get(), tuning).ok()?;
         let root_pages = fields.root_pages[..layout.root_pages().len()].iter();
-        let ((index, spill, Since::<2, _>((owner, dropped_at))), _) = release.take(rest).ok()?;
+        let ((roots, Since::<4, _>(proof)), _) = release.take(rest).ok()?;
+        let (index, spill, Since::<2, _>((owner, dropped_at))) = roots;
         let superblock = Self {
             release: release.max(Release::default()),
             identity: Identity {
@@ -230,10 +239,16 @@ impl Superblock {
             dropped_at,
             index,
             spill,
+            proof,
             sessions: sessions.map(|[id, at]| Session { id: id.get(), first: at.get() }).collect(),
         };
         let Totals { nodes, leaf_bytes, buffered, objects } = superblock.index.totals;
+        let is_a_place = |place: &u64| {
+            let layout = &superblock.layout;
+            layout.data.contains(place) && place.is_multiple_of(layout.shadow_blocks())
+        };
         let is_plausible = superblock.generation.max(superblock.journal_start) < MAX_COUNTER
+            && superblock.proof.places().iter().flatten().all(is_a_place)
             && nodes <= superblock.layout.blocks
             && leaf_bytes.max(buffered).max(objects) <= nodes * BLOCK_BYTES as u64;
         is_plausible.then_some(superblock)
@@ -268,7 +283,8 @@ mod tests {
         // A number takes at most a quarter more as a varint, and a byte for rounding.
         let roots = size_of::<(Tree, Option<NodeRef>)>() * 5 / 4 + 16;
         let owner = Owner::new(&"h".repeat(LONGEST_HOST_ID), &"s".repeat(LONGEST_SERVER_NAME));
-        let owner = Release::LATEST.size_of(&(Some(owner), Some(u64::MAX))).unwrap();
+        let proof = Proof::Shadows { places: [1 << 36; 2] };
+        let owner = Release::LATEST.size_of(&(Some(owner), Some(u64::MAX), proof)).unwrap();
         assert!(size_of::<Fields>() + roots + owner <= BLOCK_BYTES, "{roots} and {owner} bytes");
     }
 }

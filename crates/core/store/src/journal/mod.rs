@@ -1,7 +1,7 @@
 //! The commit path. What was submitted since the last poll forms a batch: its data goes to the
 //! blocks it was given and its records to the ring, side by side. Then one barrier covers both, or
 //! else each of those writes has FUA and no barrier is needed. A seal follows in the same way, and only
-//! then is the batch reported.
+//! then is the batch reported. On a drive that tears cleanly, a small batch has a shadow beside it instead.
 //!
 //! Invariant: `written` passes a batch only when all its writes, and all earlier batches', have
 //! completed, and nothing beyond `written` is durable. A ring block is overwritten only after a durable checkpoint has passed it.
@@ -120,7 +120,7 @@ impl Journal {
             closed: end,
             written: end,
             barriers: Barriers::new(end),
-            sealer: Sealer::new(seal),
+            sealer: Sealer::new(superblock, seal),
         }
     }
 
@@ -147,7 +147,8 @@ impl Journal {
     }
 
     pub fn durable_ticket(&self) -> u64 {
-        self.sealer.sealed_ticket()
+        // A shadow can be durable before its frame.
+        self.sealer.sealed_ticket().min(self.barriers.durable().ticket)
     }
 
     pub fn unwritten(&self, address: u64) -> Option<&Bytes> {
@@ -198,7 +199,8 @@ impl Journal {
     fn may_start_batch(&self, sync_method: SyncMethod) -> bool {
         let is_flushing = self.written > self.barriers.durable()
             || (sync_method == SyncMethod::Barrier && self.barriers.in_flight());
-        let is_behind_another = self.batches_writing > 0 || is_flushing;
+        let is_behind_another =
+            self.batches_writing > 0 || is_flushing || self.sealer.holds_up_a_shadow();
         let small = (self.layout.blocks / DRIVE_BLOCKS_PER_GATHERED).min(MAX_GATHERED_BLOCKS);
         let gathers = is_behind_another && (self.data.len() as u64) < small;
         !gathers && self.batches_writing < MAX_BATCHES_WRITING
@@ -294,6 +296,7 @@ impl Journal {
     fn close_batch(&mut self, io: &mut Io, throttled: bool) {
         let number = self.first_batch + self.batches.len() as u64;
         let first = self.closed.sequence;
+        let is_all_durable = self.closed == self.barriers.durable();
         let blocks = self.encode_frame();
         self.is_hurried = false;
         self.last_batch_changes = self.submitted - self.closed.ticket;
@@ -306,10 +309,30 @@ impl Journal {
             records_sent: false,
         });
         let writes = io.write_blocks(Purpose::WriteData, number, &self.data);
+        let frame = Frame { batch: number, first, blocks, throttled };
+        if is_all_durable && self.may_send(&frame) {
+            self.write_shadow(io, &frame);
+        }
         self.data.clear();
         self.add_writes(number, writes);
-        self.unsent.push_back(Frame { batch: number, first, blocks, throttled });
+        self.unsent.push_back(frame);
         self.send_frames(io);
+    }
+
+    fn write_shadow(&mut self, io: &mut Io, Frame { first, blocks, .. }: &Frame) {
+        if self.sealer.can_shadow(blocks.blocks() + self.data.len()) {
+            let addresses = (*first..).map(|sequence| self.layout.journal_address(sequence));
+            let frame = addresses.zip(blocks.chunks(holdfast_block::BLOCK_BYTES));
+            let data = self.data.iter().map(|(address, block)| (*address, &block[..]));
+            self.sealer.write_shadow(io, &self.identity, &Vec::from_iter(frame.chain(data)));
+        }
+    }
+
+    fn may_send(&self, frame: &Frame) -> bool {
+        let limit = self.start + self.layout.tuning.journal_blocks;
+        !self.sessions_full
+            && !frame.throttled
+            && frame.first + frame.blocks.blocks() as u64 <= limit
     }
 
     fn encode_frame(&mut self) -> Buffer {
@@ -338,12 +361,8 @@ impl Journal {
     }
 
     fn send_frames(&mut self, io: &mut Io) {
-        let limit = self.start + self.layout.tuning.journal_blocks;
-        let may_go = |frame: &mut Frame| {
-            !frame.throttled && frame.first + frame.blocks.blocks() as u64 <= limit
-        };
-        while !self.sessions_full
-            && let Some(Frame { batch, first, mut blocks, .. }) = self.unsent.pop_front_if(may_go)
+        while self.unsent.front().is_some_and(|frame| self.may_send(frame))
+            && let Some(Frame { batch, first, mut blocks, .. }) = self.unsent.pop_front()
         {
             let ring = self.layout.journal.clone();
             let address = self.layout.journal_address(first);

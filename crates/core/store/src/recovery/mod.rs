@@ -8,6 +8,7 @@ mod identify;
 mod pages;
 mod replay;
 mod seals;
+mod shadows;
 mod superblocks;
 mod tails;
 
@@ -226,7 +227,7 @@ impl Recovery {
                 }
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;
-                    self.read(Seals::wants());
+                    self.read(Seals::wants(&superblock));
                     Stage::Seals(Box::new((superblock, loaded)))
                 }
             },
@@ -242,7 +243,7 @@ impl Recovery {
                 }
                 Need::Nothing(()) => {
                     let recovered =
-                        Box::new(replay.finish(&mut self.io, self.ruined, &self.options));
+                        Box::new(replay.finish(&mut self.io, self.ruined, &self.options)?);
                     let formatted = recovered.superblock.layout.blocks;
                     if formatted < self.blocks {
                         let signpost = [(self.blocks - 1, signpost::encode(formatted))];
@@ -305,6 +306,7 @@ impl Recovered {
                     let block = self.seal.encode(&self.superblock.identity);
                     io.write(Purpose::WriteSeal, 0, address, block);
                 }
+                shadows::stamp_places(&self.superblock, self.superblock.proof, io);
             }
             None => return false,
         }

@@ -5,6 +5,8 @@
 //! journal for good: the new session owns every block from there on. Seals raise the durable point to
 //! all that was reported, so such a frame is in doubt only if its seal may be the one that is missing.
 //!
+//! A whole shadow stands in for any block of its frame or of that frame's data, which is then written again.
+//!
 //! A gap is believed only once its blocks have been read again, alone, and are still not there.
 //!
 //! A power cut can leave a block that was being written unreadable as well as garbled, so the two
@@ -18,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use holdfast_drive::Buffer;
 
 use super::seals::Seals;
+use super::shadows::stamp_places;
 use super::{Dropped, Loaded, Need, Recovered, Write};
 use crate::disk::journal_block::{JournalBlock, Piece};
 use crate::disk::record::{Action, Record};
@@ -66,6 +69,8 @@ pub struct Replay {
     end: u64,
     last_piece: Vec<u8>,
     rebuilt: Vec<(u64, Buffer)>,
+    /// Data from shadows, by address.
+    restored: Vec<(u64, Buffer)>,
     /// A loss that the search for the superblock has come upon.
     doubt: Option<String>,
     history_lost: bool,
@@ -99,6 +104,7 @@ impl Replay {
             end: start,
             last_piece: Vec::new(),
             rebuilt: Vec::new(),
+            restored: Vec::new(),
             doubt,
             history_lost: false,
             garbled: BTreeSet::new(),
@@ -113,7 +119,7 @@ impl Replay {
         options: &OpenOptions,
     ) -> Result<Need<()>, OpenError> {
         if self.is_checking_data {
-            if is_torn(&fetched) {
+            if is_torn(&fetched) && !self.restore(&fetched) {
                 return Ok(Need::Nothing(()));
             } else if let Some(frame) = self.frames.pop_front() {
                 self.apply(frame)?;
@@ -144,6 +150,17 @@ impl Replay {
             self.is_checking_data = true;
         }
         Ok(self.frames.front().map_or(Need::Nothing(()), |frame| Need::Blocks(data_of(frame))))
+    }
+
+    /// Whether the next frame's shadow has all of its data that is bad.
+    fn restore(&mut self, data: &Fetched) -> bool {
+        let frame = self.frames.front().expect("its data was asked for");
+        let bad = data_of(frame).into_iter().zip(data).filter(|(_, found)| found.is_err());
+        let copy = |Want { address, .. }| {
+            Some((address, Buffer::copy_of(self.seals.shadows.copy_for(frame.first, address)?)))
+        };
+        let copies: Option<Vec<_>> = bad.map(|(want, _)| copy(want)).collect();
+        copies.map(|copies| self.restored.extend(copies)).is_some()
     }
 
     /// More of the ring, unless its end has been passed. While no gap has shown, it is read ahead.
@@ -194,10 +211,21 @@ impl Replay {
     /// Journal blocks that had to be rebuilt are among them, because the copies they came from may
     /// lie beyond the end, where the new session will disown them. So is a `ruined` copy of the
     /// present superblock, or a later cut could ruin the only other copy in its slot.
-    pub fn finish(self, io: &mut Io, ruined: Option<End>, options: &OpenOptions) -> Recovered {
+    pub fn finish(
+        self,
+        io: &mut Io,
+        ruined: Option<End>,
+        options: &OpenOptions,
+    ) -> Result<Recovered, OpenError> {
         let dropped = self.dropped();
         let rebuilt = self.rebuilt.iter().filter(|(it, _)| *it < self.durable).count() as u64;
         let Self { mut superblock, mut loaded, end, .. } = self;
+        let shadows = &self.seals.shadows;
+        let proof = shadows.next_proof(&superblock, &mut loaded, options.tears_cleanly)?;
+        if superblock.proof.places().is_none() {
+            stamp_places(&superblock, proof, io);
+        }
+        io.write_blocks(Purpose::WriteData, 0, &self.restored);
         // The ruined copy may be the evidence of a loss, which must stay until that is recorded.
         if let Some(ruined) = ruined.filter(|_| !self.history_lost) {
             io.write_superblock(&superblock, ruined);
@@ -212,6 +240,7 @@ impl Replay {
         let skipped = (self.generation - superblock.generation).next_multiple_of(2);
         superblock.generation += skipped + 1;
         superblock.starts = loaded.index.starts;
+        superblock.proof = proof;
         superblock.dropped_at = (dropped != Dropped::NOTHING).then_some(superblock.starts);
         if let Opener::Server(owner) | Opener::Adopter(owner) = &options.opener {
             superblock.owner = Some(owner.clone());
@@ -235,7 +264,7 @@ impl Replay {
         };
         let has_evidence = self.history_lost || dropped != Dropped::NOTHING;
         let writes = Write::in_order(has_evidence).into();
-        Recovered { loaded, superblock, seal, dropped, was_sealed, rebuilt, fillers, writes }
+        Ok(Recovered { loaded, superblock, seal, dropped, was_sealed, rebuilt, fillers, writes })
     }
 
     fn dropped(&self) -> Dropped {
@@ -276,7 +305,11 @@ impl Replay {
             self.garbled.insert(sequence);
             self.seen = sequence + 1;
         }
-        let Some(block) = decoded.filter(|block| self.belongs_at(block, sequence)) else {
+        let decoded = decoded.filter(|block| self.belongs_at(block, sequence));
+        let copy = decoded.is_none().then(|| self.copy_in_a_shadow(sequence)).flatten();
+        let copied =
+            copy.as_ref().and_then(|it| JournalBlock::decode(&self.superblock.identity, it));
+        let Some(block) = decoded.or(copied) else {
             if self.gap.is_none()
                 && let Some(bytes) = self.seals.piece_of(sequence)
             {
@@ -294,9 +327,23 @@ impl Replay {
             self.accept(sequence - 1, block.previous)?;
         }
         if self.gap.is_none() {
+            if copied.is_some() {
+                self.rebuild(sequence, block.own);
+            }
             self.accept(sequence, block.own)?;
         }
         Ok(())
+    }
+
+    fn copy_in_a_shadow(&mut self, sequence: u64) -> Option<Buffer> {
+        let address = self.superblock.layout.journal_address(sequence);
+        let mut copies = self.seals.shadows.copies(true).filter(|it| it.0 == address);
+        let (bytes, block) = copies.find_map(|(_, bytes)| {
+            let block = JournalBlock::decode(&self.superblock.identity, bytes)?;
+            (block.sequence == sequence).then_some((bytes, block))
+        })?;
+        self.generation = self.generation.max(block.generation.min(MAX_GENERATION));
+        self.belongs_at(&block, sequence).then(|| Buffer::copy_of(bytes))
     }
 
     /// A block of a newer generation may name space that this checkpoint still uses.

@@ -6,7 +6,9 @@
 
 use super::State;
 use crate::disk::entry::{MAX_GROWTH_BYTES, MIN_DATA_BYTES};
+use crate::disk::layout::Layout;
 use crate::disk::rows::Usage;
+use crate::index::Index;
 
 /// Room is counted in these parts of a block, since an entry takes a fraction of one.
 const PARTS: i64 = 1 << 16;
@@ -34,14 +36,14 @@ impl Room {
     /// Only between checkpoints, when nothing is retired.
     pub fn measure(state: &State) -> Self {
         let (layout, nodes) = (&state.superblock.layout, state.index.tree.totals.nodes);
-        let without_data = state.space.free() + state.compactor.borrowed() + 2 * nodes;
-        let for_index = layout.index_blocks(most_leaf_bytes(state)).max(4.0 * nodes as f64);
-        let for_others = layout.reserved_blocks() as f64 + for_index;
+        let free = state.space.free() + state.compactor.borrowed();
+        let for_shadows = state.superblock.blocks_for_shadows();
+        let without_data = free + for_shadows + 2 * nodes;
         Self {
-            parts: ((without_data as f64 - for_others) * PARTS as f64) as i64,
+            parts: (blocks_to_spare(layout, &state.index, free) * PARTS as f64) as i64,
             parts_per_byte: (layout.index_blocks(1) * PARTS as f64).ceil() as i64,
             used: (layout.data.end - layout.data.start).saturating_sub(without_data),
-            capacity: layout.capacity(),
+            capacity: layout.capacity() - for_shadows,
             volumes_left: layout.max_metadata.saturating_sub(state.index.volumes.count()),
         }
     }
@@ -91,6 +93,14 @@ impl Room {
     }
 }
 
+/// How many of the `free` blocks neither the index nor any reserve may need.
+pub fn blocks_to_spare(layout: &Layout, index: &Index, free: u64) -> f64 {
+    let nodes = index.tree.totals.nodes;
+    let for_index = layout.index_blocks(most_leaf_bytes(layout, index)).max(4.0 * nodes as f64);
+    let for_others = layout.reserved_blocks() as f64 + for_index;
+    (free + 2 * nodes) as f64 - for_others
+}
+
 /// In blocks of dense data. Its leaves are taken to be as full as the drive's others.
 pub fn taken_by(state: &State, usage: Usage) -> u64 {
     let (layout, totals) = (&state.superblock.layout, state.index.tree.totals);
@@ -104,12 +114,13 @@ pub fn taken_by(state: &State, usage: Usage) -> u64 {
 
 /// The most nodes that the tree can have once all that was accepted has reached the leaves.
 pub fn most_nodes(state: &State) -> u64 {
-    let most = state.superblock.layout.node_size.most_nodes(most_leaf_bytes(state));
+    let layout = &state.superblock.layout;
+    let most = layout.node_size.most_nodes(most_leaf_bytes(layout, &state.index));
     (most as u64).max(state.index.tree.totals.nodes)
 }
 
-fn most_leaf_bytes(state: &State) -> u64 {
-    let (index, first_leaf) = (&state.index, state.superblock.layout.node_size.half_leaf_bytes());
+fn most_leaf_bytes(layout: &Layout, index: &Index) -> u64 {
+    let first_leaf = layout.node_size.half_leaf_bytes();
     let buffered = index.tree.totals.buffered * MAX_GROWTH_BYTES as u64;
     let unsettled = index.tails.growth_bytes();
     index.tree.totals.leaf_bytes.max(first_leaf) + buffered + index.active.growth_bytes + unsettled

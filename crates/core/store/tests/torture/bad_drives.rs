@@ -8,7 +8,7 @@ use holdfast_drive::sim::Faults;
 use holdfast_store::{Failure, OpenError, Refusal};
 use rand::Rng;
 
-use crate::campaign::{Tally, campaign, campaign_by_method};
+use crate::campaign::{SHADOWS, Tally, campaign, campaign_by_method, campaign_from};
 use crate::model::{Damage, Step};
 use crate::rig::Rig;
 use crate::workload::{Workload, pick};
@@ -111,47 +111,7 @@ fn lies(work: &mut Workload) -> Faults {
 
 #[test]
 fn a_lying_drive_yields_a_prefix_or_an_error() {
-    let [tally, with_fua] = campaign_by_method(6000, |seed, tally| {
-        let (mut rig, mut work) = warmed_up(seed);
-        rig.damage = Damage::Possible;
-        rig.drive.set_faults(lies(&mut work));
-        let actions = pick(&mut work.random, &[30, 200, 1000]);
-        work.run(&mut rig, actions);
-        rig.drive.set_faults(Faults::default());
-        // Once a store has written a seal honestly, no loss can pass for a torn tail.
-        let has_seal = work.random.random();
-        if has_seal && rig.failure.is_none() {
-            rig.submit(Step::Starts(u64::MAX)).unwrap();
-            rig.settle();
-        }
-        assert!(matches!(rig.failure, None | Some(Failure::LostNode { .. })), "{:?}", rig.failure);
-        let has_seal = has_seal && rig.failure.is_none();
-        rig.power_cut();
-        let counters = rig.drive.counters();
-        tally.add("lost writes", counters.lost_writes);
-        tally.add("misdirected writes", counters.misdirected_writes);
-        tally.add("ignored barriers", counters.ignored_barriers);
-        tally.add("rotted blocks", counters.rotted_blocks);
-        if reopen_after_lies(&mut rig, has_seal, tally) {
-            tally.hit("stores that answered");
-            // What the lies left must stay as it was found, under new writes and a second cut.
-            let left_by_lies = rig.drive.image().clone();
-            work.run(&mut rig, 200);
-            rig.power_cut();
-            rig.open(false).expect("the drive has been honest since it last opened");
-            match (rig.try_survey(), &rig.failure) {
-                (Some(found), _) => _ = rig.history.resume_from(&found, rig.damage),
-                // No read needs a node whose entries are all hidden, so its loss can show late.
-                (None, Some(Failure::LostNode { blocks })) => {
-                    let is_as_left =
-                        |at: &u64| rig.drive.image().block(*at) == left_by_lies.block(*at);
-                    assert!(blocks.iter().all(is_as_left), "a node was lost by an honest drive");
-                    tally.hit("nodes found lost late");
-                }
-                (None, failure) => panic!("{failure:?}"),
-            }
-        }
-    });
+    let [tally, with_fua] = campaign_by_method(6000, lie_and_reopen);
     for tally in [&tally, &with_fua] {
         tally.require_each(&[
             "lost writes",
@@ -167,6 +127,54 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
     // About 330 stores lose both copies of a page or a node. A store must not give up more readily.
     tally.require("stores that answered", 5600);
     with_fua.require("stores that answered", 2750);
+}
+
+#[test]
+fn so_does_one_with_shadows() {
+    for tally in campaign_from(SHADOWS, 600, lie_and_reopen) {
+        tally.require_each(&["lost writes", "ignored barriers", "opened whole", "salvaged"]);
+    }
+}
+
+fn lie_and_reopen(seed: u64, tally: &mut Tally) {
+    let (mut rig, mut work) = warmed_up(seed);
+    rig.damage = Damage::Possible;
+    rig.drive.set_faults(lies(&mut work));
+    let actions = pick(&mut work.random, &[30, 200, 1000]);
+    work.run(&mut rig, actions);
+    rig.drive.set_faults(Faults::default());
+    // Once a store has written a seal honestly, no loss can pass for a torn tail.
+    let has_seal = work.random.random();
+    if has_seal && rig.failure.is_none() {
+        rig.submit(Step::Starts(u64::MAX)).unwrap();
+        rig.settle();
+    }
+    assert!(matches!(rig.failure, None | Some(Failure::LostNode { .. })), "{:?}", rig.failure);
+    let has_seal = has_seal && rig.failure.is_none();
+    rig.power_cut();
+    let counters = rig.drive.counters();
+    tally.add("lost writes", counters.lost_writes);
+    tally.add("misdirected writes", counters.misdirected_writes);
+    tally.add("ignored barriers", counters.ignored_barriers);
+    tally.add("rotted blocks", counters.rotted_blocks);
+    if reopen_after_lies(&mut rig, has_seal, tally) {
+        tally.hit("stores that answered");
+        // What the lies left must stay as it was found, under new writes and a second cut.
+        let left_by_lies = rig.drive.image().clone();
+        work.run(&mut rig, 200);
+        rig.power_cut();
+        rig.open(false).expect("the drive has been honest since it last opened");
+        match (rig.try_survey(), &rig.failure) {
+            (Some(found), _) => _ = rig.history.resume_from(&found, rig.damage),
+            // No read needs a node whose entries are all hidden, so its loss can show late.
+            (None, Some(Failure::LostNode { blocks })) => {
+                let is_as_left = |at: &u64| rig.drive.image().block(*at) == left_by_lies.block(*at);
+                assert!(blocks.iter().all(is_as_left), "a node was lost by an honest drive");
+                tally.hit("nodes found lost late");
+            }
+            (None, failure) => panic!("{failure:?}"),
+        }
+    }
 }
 
 /// False if the store says that it cannot be opened at all.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use holdfast_drive::{Completion, Operation, Request, blocking};
 use holdfast_store::Tuning;
 
-use crate::campaign::FUA_SEEDS;
+use crate::campaign::{FUA_SEEDS, SHADOWS};
 use crate::rig::Rig;
 use crate::workload::{object, write};
 
@@ -234,6 +234,21 @@ fn a_seal_shares_the_next_batchs_barrier() {
     it.complete(|_| true);
     it.rig.start_one();
     assert_eq!((it.rig.history.unacknowledged(), it.rig.store().stats().barriers), (0, 3));
+}
+
+#[test]
+fn a_frame_is_reported_only_with_its_shadow_and_its_shadow_only_with_it() {
+    for is_shadow_first in [false, true] {
+        let mut it = ByHand::from_seed(SHADOWS + FUA_SEEDS.start);
+        let [place, _] = it.rig.store().proof().places().unwrap();
+        it.write(1);
+        it.complete(|operation| (operation.range().start == place) == is_shadow_first);
+        it.rig.start_one();
+        assert_eq!(it.rig.history.unacknowledged(), 1);
+        it.complete(has_fua);
+        it.rig.start_one();
+        assert_eq!((it.rig.history.unacknowledged(), it.held.len()), (0, 0));
+    }
 }
 
 /// Other tests aim their power cuts by these reports.

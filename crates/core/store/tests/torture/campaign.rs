@@ -9,13 +9,30 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use holdfast_drive::SyncMethod;
+use holdfast_drive::sim::Cut;
 
 const MOST_THREADS: usize = 16;
 /// With these seeds the store commits with FUA.
 pub const FUA_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 
+/// Added to a seed, these give its drive clean cuts and its store shadows.
+pub const CLEAN: u64 = 10_000_000_000;
+pub const SHADOWS: u64 = 2 * CLEAN;
+
 pub fn sync_method_of(seed: u64) -> SyncMethod {
-    if FUA_SEEDS.contains(&seed) { SyncMethod::Fua } else { SyncMethod::Barrier }
+    if FUA_SEEDS.contains(&(seed % CLEAN)) && seed < 2 * SHADOWS {
+        SyncMethod::Fua
+    } else {
+        SyncMethod::Barrier
+    }
+}
+
+pub fn cut_of(seed: u64) -> Cut {
+    if matches!(seed / CLEAN, 1 | 3) { Cut::Clean } else { Cut::Dirty }
+}
+
+pub fn has_shadows(seed: u64) -> bool {
+    seed / SHADOWS == 1
 }
 
 #[derive(Default)]
@@ -62,10 +79,15 @@ pub fn campaign(seeds: u64, case: impl Fn(u64, &mut Tally) + Sync) -> Tally {
 
 /// The same, but it also returns what the seeds with FUA reached.
 pub fn campaign_by_method(seeds: u64, case: impl Fn(u64, &mut Tally) + Sync) -> [Tally; 2] {
+    campaign_from(0, seeds, case)
+}
+
+/// The same for another kind of drive: [`CLEAN`], [`SHADOWS`] or their sum.
+pub fn campaign_from(kind: u64, seeds: u64, case: impl Fn(u64, &mut Tally) + Sync) -> [Tally; 2] {
     let count = if chosen_seeds().is_some() { 0 } else { seeds.div_ceil(2) };
     [
-        run(chosen_seeds().unwrap_or(0..seeds), &case),
-        run(FUA_SEEDS.start..FUA_SEEDS.start + count, &case),
+        run(chosen_seeds().unwrap_or(kind..kind + seeds), &case),
+        run(kind + FUA_SEEDS.start..kind + FUA_SEEDS.start + count, &case),
     ]
 }
 

@@ -8,7 +8,7 @@ use holdfast_drive::Drive;
 use holdfast_drive::blocking;
 use holdfast_store::Change;
 
-use crate::campaign::{Tally, campaign};
+use crate::campaign::{CLEAN, SHADOWS, Tally, campaign, campaign_from};
 use crate::model::Step;
 use crate::rig::Rig;
 use crate::workload::{change, object, version, write};
@@ -80,6 +80,24 @@ fn overlapping_commits() {
     let [a, b, c, d] =
         std::array::from_fn(|n| Start(write(object(0), writes[n].0, writes[n].1, n as u64 + 1)));
     explore_orders(16, &[a, b, c, Await, d, Await], &recovers);
+}
+
+/// Whole blocks that are old or new are a clean cut.
+#[test]
+fn shadows_and_seals_in_turn_leave_no_doubt() {
+    let [a, b, c, d] =
+        [(1, 1), (1, 2), (4, 3), (1, 4)].map(|(n, it)| Start(write(object(0), 0, n, it)));
+    let script = [a, b, Await, c, Await, d, Await];
+    let recovers_without_doubt = |rig: &mut Rig, tally: &mut Tally| {
+        recovers(rig, tally);
+        assert_eq!(rig.store().dropped(crate::workload::GROUP), 0);
+    };
+    let case = |seed, tally: &mut _| {
+        explore(&mut Rig::small(seed), &script, tally, &recovers_without_doubt)
+    };
+    for tally in campaign_from(SHADOWS + CLEAN, 6, case) {
+        tally.require_each(&["outcomes that lack changes"]);
+    }
 }
 
 #[test]

@@ -30,4 +30,5 @@ mod owners;
 mod pacing;
 mod power_cuts;
 mod seals;
+mod shadows;
 mod tails;

@@ -3,12 +3,14 @@
 //! Invariant: after every crash the store is compared, whole, with the model.
 
 use holdfast_drive::{Operation, SyncMethod};
-use holdfast_store::Activity;
+use holdfast_store::{Activity, OpenError};
 use rand::Rng;
 
-use crate::campaign::{Tally, campaign, campaign_by_method, sync_method_of};
+use crate::campaign::{
+    CLEAN, SHADOWS, Tally, campaign, campaign_by_method, campaign_from, has_shadows, sync_method_of,
+};
 use crate::rig::Rig;
-use crate::workload::{Workload, pick};
+use crate::workload::{GROUP, Workload, pick};
 
 const CRASHES_PER_SEED: u32 = 40;
 
@@ -46,6 +48,29 @@ fn a_hundred_thousand_cuts_lose_nothing_acknowledged() {
 #[test]
 fn a_few_thousand_cuts_lose_nothing_acknowledged() {
     campaign(150, |seed, tally| drop(live_and_crash(seed, tally)));
+}
+
+#[test]
+fn nor_do_clean_cuts_or_cuts_of_either_kind_with_shadows() {
+    for kind in [CLEAN, SHADOWS, SHADOWS + CLEAN] {
+        for tally in campaign_from(kind, 120, |seed, tally| {
+            let mut rig = Rig::varied_or_large(seed);
+            rig.longest_tail = seed.is_multiple_of(3).then_some(20);
+            crash_repeatedly(rig, seed, tally);
+        }) {
+            tally.require_each(&[
+                "cuts during a checkpoint",
+                "cuts during a compaction",
+                "cuts during a journal wrap",
+                "cuts during a recovery",
+                "cuts of a full store",
+                "writes torn",
+            ]);
+            assert_eq!(tally.count("blocks left unreadable") > 0, kind == SHADOWS);
+            assert_eq!(tally.count("cuts with shadows") > 0, kind != CLEAN);
+            assert!(kind == SHADOWS || tally.count("recoveries in doubt") == 0);
+        }
+    }
 }
 
 #[test]
@@ -89,7 +114,12 @@ fn crash_repeatedly(mut rig: Rig, seed: u64, tally: &mut Tally) -> Rig {
             let is_changed = work.random.random_ratio(1, 8);
             rig.sync_method = if is_changed { SyncMethod::Barrier } else { SyncMethod::Fua };
         }
+        if has_shadows(seed) {
+            rig.tears_cleanly =
+                pick(&mut work.random, &[None, Some(true), Some(true), Some(false)]);
+        }
         recover(&mut rig, &mut work, tally);
+        tally.add("recoveries in doubt", rig.store().dropped(GROUP) > 0);
         check(&mut rig, &mut work, tally);
     }
     rig.expect_current();
@@ -133,6 +163,7 @@ fn crash(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
     tally.add("cuts during a barrier", flushing);
     let has_fua = |operation: &Operation| matches!(operation, Operation::Write { fua: true, .. });
     tally.add("cuts during a write with FUA", rig.drive.in_flight().any(has_fua));
+    tally.add("cuts with shadows", rig.store().proof().places().is_some());
     tally.add("cuts during a checkpoint", activity.checkpoint);
     tally.add("cuts during a compaction", activity.compaction);
     tally.add("cuts during a discard", activity.discard);
@@ -149,6 +180,7 @@ fn recover(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
         let interrupt = work.random.random_ratio(1, 3);
         let events = if interrupt { work.random.random_range(1..80) } else { u32::MAX };
         match rig.open_within(false, events) {
+            Some(Err(OpenError::NoShadows { .. })) => rig.tears_cleanly = None,
             Some(result) => return result.expect("an honest drive always opens"),
             None if work.random.random_ratio(1, 4) => rig.kill(),
             None => {

@@ -19,7 +19,7 @@ use holdfast_store::{
 };
 use rand::{Rng, SeedableRng};
 
-use crate::campaign::sync_method_of;
+use crate::campaign::{cut_of, has_shadows, sync_method_of};
 use crate::model::{Cell, Damage, History, Place, State, Step, Value};
 use crate::workload::{Random, pick, settling};
 
@@ -66,6 +66,7 @@ pub struct Rig {
     pub drive: SimDrive,
     /// For the next opening of the store.
     pub sync_method: SyncMethod,
+    pub tears_cleanly: Option<bool>,
     pub opener: Opener,
     pub now: Time,
     pub history: History,
@@ -99,10 +100,12 @@ impl Rig {
             false => pick(&mut random, &latencies),
         };
         let sector = pick(&mut random, &[Sector::Bytes512, Sector::Bytes4096]);
-        let config = SimConfig { seed, sector, latency, power_loss_protection: false };
+        let config =
+            SimConfig { seed, sector, cut: cut_of(seed), latency, power_loss_protection: false };
         Self {
             drive: SimDrive::with_image(image, config),
             sync_method: sync_method_of(seed),
+            tears_cleanly: None,
             opener: Opener::Tool,
             now: Time(0),
             history: History::default(),
@@ -128,6 +131,15 @@ impl Rig {
         let format = Format::with_tuning(blocks, identity(seed), tuning).unwrap();
         blocking::run(&mut rig.drive, &mut rig.now, format).unwrap();
         rig.open(false).unwrap();
+        if has_shadows(seed) {
+            rig.store().raise_release(holdfast_format::Release::FOUR);
+            rig.store().request_checkpoint();
+            rig.settle();
+            rig.kill();
+            rig.tears_cleanly = Some(true);
+            rig.open(false).unwrap();
+            rig.tears_cleanly = None;
+        }
         rig.has_made_whole_index = true;
         rig
     }
@@ -202,6 +214,7 @@ impl Rig {
             salvage,
             entropy: self.random.random(),
             sync_method: self.sync_method,
+            tears_cleanly: self.tears_cleanly,
         };
         Recovery::new(self.drive.blocks(), options)
     }

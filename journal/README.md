@@ -12,6 +12,13 @@ Those commands are now in `holdfast-lab`.
 - [Where a fleet's time goes](where-the-time-goes.md)
 - [The baseline: `first-working` beside Ceph](baseline.md)
 
+## Release 4
+
+- [Backups of several disks at one instant](backups-of-several-disks.md)
+- [Why one failover in eleven was late](late-failovers.md)
+- [One frame for each barrier](one-frame-for-each-barrier.md)
+- [Shadows: one flush for a commit](shadows.md)
+
 ## One drive
 
 - [How real drives behave, and what follows](how-drives-behave.md)
@@ -206,12 +213,14 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A deposed gateway wrote after an accepted loss](bug-accept-loss-forgets-fences.md)
 - [`accept-loss` did not name what was in the trash](bug-accept-loss-omits-the-trash.md)
 - [`adopt --newest` wrote beneath a running server](bug-adopt-writes-under-a-running-server.md)
+- [`status` advised a `trust-survivor` that shut out the only intact copy](bug-advice-shuts-out-the-intact-copy.md)
 - [The advice for a volume that Cinder calls busy did not work](bug-advised-detach-is-refused.md)
 - [With two racks left, merges waited for ever](bug-advised-drain-is-refused.md)
 - [A repair took an older block from another history](bug-another-history-proves-a-block.md)
 - [A volume that came while a gateway had no descriptors stayed unusable](bug-attach-without-descriptors.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
 - [A backup deleted the last one's snapshot under its reader](bug-backup-deletes-a-snapshot-under-its-reader.md)
+- [A backup deleted snapshots whose names looked like its own](bug-backup-deletes-a-users-snapshot.md)
 - [A backup succeeded with parts beneath its mount point](bug-backup-lands-beneath-its-mount.md)
 - [A backup that met a lost block was resumed for ever](bug-backup-of-a-lost-block-is-resumed-for-ever.md)
 - [A backup panicked when its gateway was reloaded](bug-backup-panics-when-its-gateway-restarts.md)
@@ -289,6 +298,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A survivor on full drives served without its delta, and took its group with it](bug-epoch-serves-without-a-delta.md)
 - [One erratic drive held up reads](bug-erratic-drive-holds-up-reads.md)
 - [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
+- [etcd elected nobody on a slow disk](bug-etcd-elects-nobody-on-a-slow-disk.md)
 - [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
 - [An evacuation gave a guest a half-overwritten volume](bug-evacuation-frees-a-mixture.md)
 - [A rebuild undid an evacuation that had given no warning](bug-evacuation-is-undone-without-a-warning.md)
@@ -398,6 +408,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A limping server that led all its busy groups was not found](bug-limping-leader-is-timed-by-nobody.md)
 - [Slow drives left a group without a witness](bug-limping-witnesses.md)
 - [`local remove` blamed a server when etcd was slow](bug-local-remove-blames-a-silent-etcd.md)
+- [A long vhost-user request stopped its queue for ever](bug-long-request-stops-its-queue.md)
 - [A loss was advised as an earlier witness returned](bug-loss-advised-as-an-earlier-witness-returns.md)
 - [A lost and a rotten last write overrule the late third](bug-lost-and-rotten-last-write.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
@@ -568,6 +579,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A sparse copy was begun and given up for ever](bug-sparse-copy-is-begun-for-ever.md)
 - [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)
 - [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
+- [A guest's stale memory was judged for each disk alone](bug-stale-guest-has-several-disks.md)
 - [A guest that arrived without its last pages ran on](bug-stale-guest-runs-on.md)
 - [A manager that was off lets gone-back drives serve older data](bug-stale-manager-lets-gone-back-drives-serve.md)
 - [Deleting a stale record took the disk from a running guest](bug-stale-record-detaches-a-guest.md)

@@ -93,6 +93,7 @@ fn figures_of(report: &Report) -> Vec<Figure> {
         ("healthy after, s", report.healthy_after_s.round(), None),
         ("volumes created in, s", (report.created_in_s * 10.0).round() / 10.0, Some(60.0)),
         ("attached and serving in, s", report.attached_in_s.round(), None),
+        ("a client of each opened in, s", (report.opened_in_s * 10.0).round() / 10.0, None),
         ("map rebuilt in, s", report.map_rebuilt_in_s.round(), Some(300.0)),
         ("  and all groups healthy, s", report.healthy_after_rebuild_s.round(), None),
         ("slowest status, ms", slowest_status, Some(1000.0)),

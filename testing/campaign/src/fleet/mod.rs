@@ -4,6 +4,7 @@
 //! of the cluster or of the kernel. Only the drives are simulated, and the load is next to none.
 
 mod volumes;
+mod work;
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 use serde::Serialize;
 
+pub use self::work::Work;
 use crate::{Cluster, PATIENCE, Process, Role, Spec, eventually};
 
 /// Longer than a gateway takes to give back an idle volume's memory.
@@ -44,6 +46,8 @@ pub struct Report {
     pub created_in_s: f64,
     /// Until every volume serves.
     pub attached_in_s: f64,
+    /// Until each has had a client, which only connects.
+    pub opened_in_s: f64,
     /// Of the whole command, from its start to its exit.
     pub status_ms: Vec<u128>,
     /// The fullest drive against the mean, if the volumes were written in full.
@@ -53,6 +57,8 @@ pub struct Report {
     /// What the gateways' resident memory has grown by, once the volumes were used and left idle.
     pub gateway_bytes_per_volume: u64,
     pub rack_failures: Vec<Failover>,
+    /// What the busiest manager's core took in each phase.
+    pub managers_work: Vec<Work>,
     /// From when etcd is started empty until `holdfast map rebuild` returns.
     pub map_rebuilt_in_s: f64,
     /// From the same moment.
@@ -70,14 +76,23 @@ pub fn run(plan: &Plan) -> Result<Report> {
     gateways.retain(|process| process.role == Role::Gateway);
     let bare = resident_bytes(&gateways)?;
 
-    say("creating volumes");
     let fleet = volumes::Volumes::new(&client, plan, &gateways);
-    report.created_in_s = timed(|| fleet.create())?.as_secs_f64();
-    say("attaching them");
-    report.attached_in_s = timed(|| fleet.attach())?.as_secs_f64();
-    say("writing a sample of each");
-    fleet.write_samples()?;
-    sleep(IDLE);
+    let mut phase = |cluster: &Cluster, name, act: &dyn Fn() -> Result<()>| {
+        let work = Work::of(cluster, name, act)?;
+        say(&work.to_string());
+        report.managers_work.push(work);
+        anyhow::Ok(work.took_s)
+    };
+    let created_in_s = phase(&cluster, "creating volumes", &|| fleet.create())?;
+    let attached_in_s = phase(&cluster, "attaching them", &|| fleet.attach())?;
+    let volumes = fleet.attached()?;
+    let opened_in_s = phase(&cluster, "opening a client of each", &|| fleet.open(&volumes))?;
+    phase(&cluster, "writing a sample of each", &|| fleet.write_samples(&volumes))?;
+    phase(&cluster, "idle", &|| {
+        sleep(IDLE);
+        Ok(())
+    })?;
+    report = Report { created_in_s, attached_in_s, opened_in_s, ..report };
     let growth = resident_bytes(&gateways)?.saturating_sub(bare);
     report.gateway_bytes_per_volume = growth / plan.attached as u64;
 
@@ -108,7 +123,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     say("destroying etcd, and rebuilding the map");
     rebuild_map(&mut cluster, &client, &mut report)?;
     say("reading the samples back");
-    fleet.check_samples()?;
+    fleet.check_samples(&fleet.attached()?)?;
     cluster.finish()?;
     Ok(report)
 }

@@ -59,15 +59,23 @@ impl<'a> Volumes<'a> {
         Ok(())
     }
 
-    pub fn write_samples(&self) -> Result<()> {
-        self.visit(|disk, volume| {
+    pub fn attached(&self) -> Result<Vec<VolumeInfo>> {
+        Ok(self.client.list()?.into_iter().filter(|volume| volume.uri.is_some()).collect())
+    }
+
+    pub fn open(&self, volumes: &[VolumeInfo]) -> Result<()> {
+        self.visit(volumes, |_, _| Ok(()))
+    }
+
+    pub fn write_samples(&self, volumes: &[VolumeInfo]) -> Result<()> {
+        self.visit(volumes, |disk, volume| {
             samples(volume).try_for_each(|(offset, data)| disk.write(offset, data))?;
             Ok(disk.flush()?)
         })
     }
 
-    pub fn check_samples(&self) -> Result<()> {
-        self.visit(|disk, volume| {
+    pub fn check_samples(&self, volumes: &[VolumeInfo]) -> Result<()> {
+        self.visit(volumes, |disk, volume| {
             samples(volume).try_for_each(|(offset, data)| {
                 ensure!(disk.read(offset, data.len() as u32)? == data, "wrong data at {offset}");
                 Ok(())
@@ -77,10 +85,9 @@ impl<'a> Volumes<'a> {
 
     fn visit(
         &self,
+        volumes: &[VolumeInfo],
         act: impl Fn(&mut nbd::Client, &VolumeInfo) -> Result<()> + Sync,
     ) -> Result<()> {
-        let mut volumes = self.client.list()?;
-        volumes.retain(|volume| volume.uri.is_some());
         let options = Options { timeout: PATIENCE, ..Options::default() };
         in_parallel(self.plan.callers, 0..volumes.len(), |number| {
             let volume = &volumes[number];

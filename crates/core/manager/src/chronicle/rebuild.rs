@@ -31,7 +31,7 @@ impl Progress {
         let seconds = (view.now - self.observed_at).as_secs_f64();
         self.observed_at = view.now;
         let copied = bytes(self.blocks_copied(view));
-        let lacking = view.map.groups.values().flat_map(|group| blocks_lacking(view, group));
+        let lacking = view.map.irregular_groups().flat_map(|group| blocks_lacking(view, group));
         let (copies_left, blocks_left) = lacking
             .fold((0, 0u64), |(copies, blocks), lacks| (copies + 1, blocks.saturating_add(lacks)));
         if copies_left == 0 {

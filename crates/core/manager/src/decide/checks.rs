@@ -72,7 +72,7 @@ pub fn check_room_at(
     gateway: GatewayId,
     exporter: Option<&str>,
 ) -> Result<(), Error> {
-    map.has_room_for_a_grant(gateway, exporter).then_some(()).ok_or_else(|| {
+    map.served.has_room(gateway, exporter).then_some(()).ok_or_else(|| {
         ErrorKind::Conflict.because(
             "that gateway has as many volumes and exports as a manager can list to it; detach some, \
              or use another gateway",

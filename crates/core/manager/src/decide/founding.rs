@@ -185,7 +185,7 @@ fn unused_from(view: View, first: GroupId) -> GroupId {
 
 fn wanted(view: View, groups_per_drive: usize) -> usize {
     let mut racks = BTreeMap::<&str, usize>::new();
-    for (&drive, record) in &view.map.drives {
+    for (&drive, record) in view.map.drives.iter() {
         if view.is_up(drive) && !view.map.is_leaving(drive) {
             *racks.entry(&record.rack).or_default() += 1;
         }

@@ -32,6 +32,9 @@ const GRAVER: u32 = 4;
 /// Adds the newly convicted to the notices, and removes those that have served their probation.
 pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
     let (map, heard) = (view.map, &view.fleet.limps);
+    if heard.is_congested() {
+        return None;
+    }
     let mut limps = map.notices.limps.clone();
     limps.retain(|&limper, _| !time_left(view, config, limper).is_zero());
     limps.retain(|&limper, limp| {
@@ -187,7 +190,7 @@ pub fn is_given_up(view: View, config: &Config, group: &GroupRecord, drive: Driv
     group.on_probation == Some(drive)
         && (view.map.is_leaving(drive)
             || view.headroom(drive) != Headroom::Enough
-            || view.map.limpers_over(drive).any(has_run_out))
+            || (!view.fleet.limps.is_congested() && view.map.limpers_over(drive).any(has_run_out)))
 }
 
 /// As long as for a drive that is away, but long enough to pass a probation in.

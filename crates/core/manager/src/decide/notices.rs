@@ -262,7 +262,7 @@ fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
     let (map, mut capacities) = (view.map, BTreeMap::<&str, f64>::new());
     let leaves = |drive| map.is_leaving(drive) || map.covers(scope, drive);
     let is_dead = map.drives_in(scope).all(|drive| is_dead(view, drive));
-    for (&drive, record) in &map.drives {
+    for (&drive, record) in map.drives.iter() {
         // One that is away may turn out to have been replaced by another that is draining.
         let may_return =
             is_dead && map.load(drive) > 0 && view.condition(drive) == DriveCondition::Silent;

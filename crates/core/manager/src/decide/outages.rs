@@ -59,7 +59,7 @@ pub fn would_a_drain_help(view: View) -> bool {
 /// So is one that holds no copies: it has been retired or rebuilt, and says nothing of the site.
 fn dark_racks<'a>(view: View<'a>) -> BTreeSet<&'a str> {
     let mut racks = BTreeMap::<_, Vec<_>>::new();
-    for (&drive, record) in &view.map.drives {
+    for (&drive, record) in view.map.drives.iter() {
         racks.entry(record.rack.as_str()).or_default().push((drive, record.shard.server));
     }
     racks.retain(|_, drives| {

@@ -54,7 +54,7 @@ impl<'a> Placer<'a> {
             sizes: group_sizes(view),
             full: Vec::new(),
         };
-        for (&drive, record) in &view.map.drives {
+        for (&drive, record) in view.map.drives.iter() {
             let Some(bay) = view.bay(drive) else { continue };
             let (duty, capacity) = (view.map.duty(drive), record.capacity_blocks.max(1));
             if view.is_up(drive) && duty != Duty::Removed && eligible(drive) {

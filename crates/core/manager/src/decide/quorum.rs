@@ -7,10 +7,14 @@
 //! Invariant: a read quorum shares a drive with every quorum, of either kind. It makes no difference
 //! why a drive is absent, since one that has failed or been replaced may yet work again.
 
-use holdfast_block::DriveId;
+use std::collections::BTreeMap;
 
+use holdfast_block::DriveId;
+use rustc_hash::FxHashMap;
+
+use crate::etcd::Revision;
 use crate::fleet::View;
-use crate::mirror::{Electorate, Voter};
+use crate::mirror::{Electorate, Mirror, Voter};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Quorum {
@@ -30,8 +34,48 @@ pub fn is_met(view: View, quorum: Quorum, is_present: impl Fn(DriveId) -> bool) 
 
 /// In the electorate, and in the next if there is one.
 pub fn tallies(view: View, is_present: impl Fn(DriveId) -> bool) -> impl Iterator<Item = Tally> {
-    let electorates = [&view.map.electorate].into_iter().chain(&view.map.next_electorate);
-    electorates.map(move |it| Tally::new(it, &is_present))
+    electorates(view.map).map(move |it| Tally::new(it, &is_present))
+}
+
+/// A quorum must be one in each of these.
+pub fn electorates(map: &Mirror) -> impl Iterator<Item = &Electorate> {
+    [&map.electorate].into_iter().chain(&map.next_electorate)
+}
+
+/// An electorate's votes, by the newest revision that each drive has noted.
+pub struct Ladder {
+    votes: FxHashMap<DriveId, u128>,
+    all: u128,
+    rungs: BTreeMap<Revision, u128>,
+}
+
+impl Ladder {
+    pub fn new(electorate: &Electorate, noted: impl Fn(DriveId) -> Revision) -> Self {
+        let mut ladder = Self { votes: FxHashMap::default(), all: 0, rungs: BTreeMap::new() };
+        for Voter { drive, votes } in electorate.voters() {
+            *ladder.votes.entry(drive).or_default() += votes;
+            *ladder.rungs.entry(noted(drive)).or_default() += votes;
+            ladder.all += votes;
+        }
+        ladder
+    }
+
+    pub fn climb(&mut self, drive: DriveId, from: Revision, to: Revision) {
+        let Some(&votes) = self.votes.get(&drive) else { return };
+        let left = self.rungs.remove(&from).unwrap_or(0) - votes;
+        self.rungs.extend((left > 0).then_some((from, left)));
+        *self.rungs.entry(to).or_default() += votes;
+    }
+
+    /// The newest revision that such a quorum has noted, or 0.
+    pub fn newest(&self, quorum: Quorum) -> Revision {
+        let mut present = 0;
+        let is_enough = |&(_, votes): &(&Revision, &u128)| {
+            present += votes;
+            Tally { present, absent: self.all - present }.is(quorum)
+        };
+        self.rungs.iter().rev().find(is_enough).map_or(0, |(&revision, _)| revision)
+    }
 }
 
 impl Tally {
@@ -70,6 +114,23 @@ mod tests {
     fn tally(drives: &[(u64, u64)], present: usize) -> Tally {
         let drives = (0..).zip(drives).map(|(id, it)| (DriveId(id), ServerId(it.1), RackId(it.0)));
         Tally::new(&Electorate::of(drives), |drive| present >> drive.0 & 1 == 1)
+    }
+
+    #[test]
+    fn a_ladder_agrees_with_a_count_of_every_vote() {
+        let drives = (0..23).map(|id| (DriveId(id), ServerId(id % 8), RackId(id % 8 % 3)));
+        let electorate = Electorate::of(drives);
+        let (mut ladder, mut noted) = (Ladder::new(&electorate, |_| 0), [0; 25]);
+        for step in 0..2000 {
+            let drive = crate::mirror::shuffle(step, 0) as usize % noted.len();
+            let before = noted[drive];
+            noted[drive] += crate::mirror::shuffle(step, 1) % 4;
+            ladder.climb(DriveId(drive as u64), before, noted[drive]);
+            for quorum in [Quorum::Read, Quorum::Write] {
+                let has = |at| Tally::new(&electorate, |it| noted[it.0 as usize] >= at).is(quorum);
+                assert!(has(ladder.newest(quorum)) && !has(ladder.newest(quorum) + 1));
+            }
+        }
     }
 
     #[test]

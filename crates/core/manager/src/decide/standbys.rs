@@ -225,7 +225,7 @@ pub fn excused(view: View, group: &GroupRecord) -> Vec<DriveId> {
 
 fn by_rack<'a>(view: View<'a>) -> BTreeMap<&'a str, Vec<DriveId>> {
     let mut racks = BTreeMap::<_, Vec<_>>::new();
-    for (&drive, record) in &view.map.drives {
+    for (&drive, record) in view.map.drives.iter() {
         if view.is_up(drive) && view.map.duty(drive) == Duty::InService && !is_full(view, drive) {
             racks.entry(record.rack.as_str()).or_default().push(drive);
         }

@@ -90,7 +90,8 @@ fn readdress_neighbours(
     shard: ShardId,
     &Enrolment { drive, address, .. }: &Enrolment,
 ) -> impl Iterator<Item = Edit> {
-    let neighbours = map.drives.iter().filter(move |(id, it)| it.shard == shard && **id != drive);
+    let drives = map.placements.drives_of(shard.server).iter().map(|id| (id, &map.drives[id]));
+    let neighbours = drives.filter(move |(id, it)| it.shard == shard && **id != drive);
     neighbours.filter(move |(_, it)| it.address != address).map(move |(&id, old)| {
         map.put(Record::Drive(id, DriveRecord { address, moves: old.moves + 1, ..old.clone() }))
     })

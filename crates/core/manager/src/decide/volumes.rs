@@ -65,10 +65,10 @@ impl<'a> Creation<'a> {
         let wanted = most_volumes * stripes;
         let is_serving =
             |it: &Provision| map.groups.get(&it.group).is_some_and(|it| view.is_serving(it));
-        let nearly_emptiest = map.emptiest_groups().take(wanted + MOST_PASSED_OVER);
+        let nearly_emptiest = map.provisions.emptiest().take(wanted + MOST_PASSED_OVER);
         let mut emptiest: BTreeSet<_> = nearly_emptiest.filter(is_serving).take(wanted).collect();
         if emptiest.len() < stripes {
-            emptiest = map.emptiest_groups().take(wanted).collect();
+            emptiest = map.provisions.emptiest().take(wanted).collect();
         }
         Self {
             view,

@@ -16,7 +16,7 @@ use crate::twins::Found;
 
 pub fn examine(view: View, config: &Config, status: &mut Status) {
     let mut listed = BTreeSet::new();
-    for (&id, record) in &view.map.drives {
+    for (&id, record) in view.map.drives.iter() {
         let bay = view.bay(id).filter(|bay| bay.drive == Some(id));
         if bay.is_none() && view.map.load(id) == 0 {
             continue;
@@ -26,7 +26,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         status.drives.push(DriveStatus {
             rack: record.rack.clone(),
             capacity_bytes: bytes(record.capacity_blocks),
-            provisioned_bytes: view.map.groups_on(id).map(|it| view.map.provisioned(it)).sum(),
+            provisioned_bytes: view.map.groups_on(id).map(|it| view.map.provisions.of(it)).sum(),
             duty: view.map.duty(id),
             groups: view.map.load(id),
             leading: view.map.groups_on(id).filter(leads).count(),

@@ -12,6 +12,13 @@ use crate::mirror::{Evidence, Limper, Mirror};
 
 pub fn examine(view: View, config: &Config, status: &mut Status) {
     let (map, noted) = (view.map, &view.map.notices.limps);
+    if view.fleet.limps.is_congested() {
+        status.warn(
+            "Most servers are late together, so the network or the drives are overloaded. Nothing is put on \
+             probation, let back or emptied meanwhile, and little is balanced.",
+            "Lower the load, or add capacity.",
+        );
+    }
     let acted_on = noted.iter().map(|(&it, limp)| (it, limp.evidence, action(view, config, it)));
     let left_in =
         view.fleet.limps.convicted(map).filter(|it| !limps::is_covered(map, noted, it.limper));

@@ -10,7 +10,7 @@ use holdfast_block::DriveId;
 use holdfast_map::{RackId, ServerId};
 use holdfast_wire::lateness::{Lateness, Stage};
 
-use super::series::{Counts, Norm, Norms, Series};
+use super::series::{Bar, Counts, Norm, Norms, Series};
 use crate::mirror::{Evidence, Limper};
 
 /// In thousandths of its writes. Anything less may be the trace of a server in the accusing rack
@@ -65,9 +65,14 @@ impl Pool {
     /// Returns those that stand out: servers, then drives, then paths, and of each the gravest first.
     pub fn end_round(&mut self) -> Vec<Finding> {
         let mut findings = self.judge_servers_and_paths();
-        let mut norms = Norms::new(self.drives.iter().map(|(&(rack, _), it)| (rack, it.total())));
+        let totals = Vec::from_iter(self.drives.iter().map(|(&(rack, _), it)| (rack, it.total())));
+        let mut norms =
+            [Bar::TwoThirds, Bar::NearlyWorst].map(|it| Norms::new(it, totals.iter().copied()));
         for (&(rack, drive), series) in self.drives.iter().filter(|(_, it)| it.is_often_late()) {
-            findings.extend(judge(Limper::Drive(drive), series, norms.outside(rack)));
+            let found = norms
+                .iter_mut()
+                .filter_map(|it| judge(Limper::Drive(drive), series, it.outside(rack)));
+            findings.extend(found.max_by_key(|it| it.is_lasting));
         }
         findings.sort_by_key(|Finding { limper, evidence, .. }| {
             let kind = match limper {
@@ -139,7 +144,8 @@ impl Pool {
     fn is_only_the_path(&self, from: RackId, to: Host) -> bool {
         let elsewhere = self.as_follower.iter().filter(|(host, _)| host.rack != to.rack);
         let peers: Vec<_> = elsewhere.filter_map(|(_, it)| Some(it.get(&from)?.total())).collect();
-        Norm::among(&peers).is_none_or(|norm| self.as_follower[&to][&from].compare(&norm).is_some())
+        Norm::among(Bar::NearlyWorst, &peers)
+            .is_none_or(|norm| self.as_follower[&to][&from].compare(&norm).is_some())
     }
 }
 
@@ -161,7 +167,7 @@ fn judge_servers(servers: &BTreeMap<Host, Paths>, norms: &mut Norms) -> BTreeMap
 /// One limping primary makes the way to every other server look slow, which must not become the norm.
 fn norms(servers: &BTreeMap<Host, Paths>) -> Norms {
     let usual = |paths| without_the_worst(paths, Counts::slowness).total();
-    Norms::new(servers.iter().map(|(host, paths)| (host.rack, usual(paths))))
+    Norms::new(Bar::NearlyWorst, servers.iter().map(|(host, paths)| (host.rack, usual(paths))))
 }
 
 /// The sum of all racks but the one whose absence lowers `gravity` most, unless that is the only one.

@@ -3,6 +3,7 @@
 //! Invariant: this is evidence and time alone, and is lost with the process. What has been decided
 //! is in the map's notices, so a manager that restarts only begins each probation afresh.
 
+mod congestion;
 mod evidence;
 mod flaps;
 mod series;
@@ -15,6 +16,7 @@ use holdfast_map::{GroupRecord, RackId, ServerId};
 use holdfast_wire::control::Headroom;
 use holdfast_wire::lateness::LatenessReport;
 
+use self::congestion::Congestion;
 pub use self::evidence::Finding;
 use self::evidence::{Host, Pool};
 use self::flaps::Flaps;
@@ -37,6 +39,7 @@ const MEMORY: Duration = Duration::from_secs(600);
 pub struct Limps {
     pool: Pool,
     flaps: Flaps,
+    congestion: Congestion,
     round_ends: Time,
     /// Of the last round, the gravest first.
     findings: Vec<Finding>,
@@ -66,13 +69,21 @@ impl Limps {
         for &(drive, lateness) in &report.drives {
             let Some(record) = map.drives.get(&drive) else { continue };
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
-            self.pool.add(primary, follower, drive, lateness);
+            self.congestion.hear(primary, follower, &lateness);
+            if !self.is_congested() {
+                self.pool.add(primary, follower, drive, lateness);
+            }
         }
         let own = report.dropped.iter().filter(|it| map.server_of(it.0) == Some(from));
         own.for_each(|&(drive, drops)| self.flaps.hear(now, drive, drops));
         let known = report.keeping_up.iter().filter(|id| map.groups.contains_key(id));
         self.keeping_up.extend(known.map(|&id| (id, now)));
         self.out_of_touch.extend(&report.out_of_touch);
+    }
+
+    /// Whether most machines are late together, or have just been. Nobody is judged meanwhile.
+    pub fn is_congested(&self) -> bool {
+        self.congestion.is_on()
     }
 
     pub fn is_round_over(&self, now: Time) -> bool {
@@ -82,7 +93,11 @@ impl Limps {
     /// Weighs the evidence. Nothing is read from the view's own `limps`.
     pub fn end_round(&mut self, view: View) {
         let View { now, map, .. } = view;
-        self.round_ends = now + ROUND;
+        let lasted = now - std::mem::replace(&mut self.round_ends, now + ROUND) + ROUND;
+        self.congestion.end_round(now);
+        if self.is_congested() {
+            return self.strike_round(now, lasted, map);
+        }
         self.findings = self.pool.end_round();
         self.findings.extend(self.flaps.end_round(now, map));
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
@@ -107,6 +122,18 @@ impl Limps {
             }
         }
         self.out_of_touch.clear();
+    }
+
+    /// What was gathered until now is dropped, and the time counts neither for a probation nor against it.
+    fn strike_round(&mut self, now: Time, lasted: Duration, map: &Mirror) {
+        (self.pool, self.findings, self.out_of_touch) = Default::default();
+        self.flaps.excuse(now);
+        let running = self.probations.iter_mut().filter(|it| map.notices.limps.contains_key(it.0));
+        for (_, it) in running {
+            for time in [&mut it.began, &mut it.clean_since, &mut it.last_seen] {
+                *time = now.min(*time + lasted);
+            }
+        }
     }
 
     /// A drive that has no room to catch up in is behind for that reason, which is no limp.

@@ -37,6 +37,10 @@ const RECENT_ROUNDS: usize = 3;
 /// witnesses would fare no better.
 const BUSY_FACTOR: u64 = 3;
 const FEWEST_PEERS: usize = 2;
+/// Drives of one batch turn slow together, and would hide each other. So one also stands out beside the best two
+/// thirds of its peers, but only by this much more, and only if this share of its writes is late.
+const STARK_FACTOR: f64 = 4.0;
+const STARK_SHARE: f64 = 0.2;
 
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
@@ -50,8 +54,17 @@ pub struct Counts {
 #[derive(Clone, Default)]
 pub struct Series([Counts; ROUNDS]);
 
+/// Which of its peers a suspect is compared with.
+#[derive(Clone, Copy)]
+pub enum Bar {
+    /// Not the very worst, since a few of them may be limping too.
+    NearlyWorst,
+    TwoThirds,
+}
+
 /// What is usual among a suspect's peers.
 pub struct Norm {
+    bar: Bar,
     blocks: u64,
     took_shares: [f64; THRESHOLDS.len()],
     late_shares: [f64; THRESHOLDS.len()],
@@ -59,6 +72,7 @@ pub struct Norm {
 
 /// For each rack, what is usual outside it. Each is worked out when it is first needed.
 pub struct Norms {
+    bar: Bar,
     suspects: Vec<(RackId, Counts)>,
     known: BTreeMap<RackId, Option<Norm>>,
 }
@@ -170,14 +184,17 @@ impl Series {
 }
 
 impl Norms {
-    pub fn new(suspects: impl Iterator<Item = (RackId, Counts)>) -> Self {
+    pub fn new(bar: Bar, suspects: impl Iterator<Item = (RackId, Counts)>) -> Self {
         let suspects = suspects.filter(|(_, counts)| !counts.is_empty()).collect();
-        Self { suspects, known: BTreeMap::new() }
+        Self { bar, suspects, known: BTreeMap::new() }
     }
 
     pub fn outside(&mut self, rack: RackId) -> Option<&Norm> {
         let peers = self.suspects.iter().filter(|it| it.0 != rack).map(|it| it.1);
-        self.known.entry(rack).or_insert_with(|| Norm::among(&peers.collect::<Vec<_>>())).as_ref()
+        self.known
+            .entry(rack)
+            .or_insert_with(|| Norm::among(self.bar, &peers.collect::<Vec<_>>()))
+            .as_ref()
     }
 }
 
@@ -185,23 +202,31 @@ impl Norm {
     /// The share of its operations that anybody may have late by this level's threshold.
     fn usual_share(&self, level: usize) -> f64 {
         let half_as_long = level.saturating_sub(1);
-        (self.late_shares[level] * FACTOR).max(self.took_shares[half_as_long] * TAIL_FACTOR)
+        let usual =
+            (self.late_shares[level] * FACTOR).max(self.took_shares[half_as_long] * TAIL_FACTOR);
+        match self.bar {
+            Bar::NearlyWorst => usual,
+            Bar::TwoThirds => (usual * STARK_FACTOR).max(STARK_SHARE),
+        }
     }
 
-    /// Takes nearly the worst of the peers, since a few of them may be limping too.
-    pub fn among(peers: &[Counts]) -> Option<Self> {
+    pub fn among(bar: Bar, peers: &[Counts]) -> Option<Self> {
         if peers.len() < FEWEST_PEERS {
             return None;
         }
-        let worse = (peers.len() / 3).min(1 + peers.len() / 10);
-        let nearly_worst = |figure: &dyn Fn(&Counts) -> f64| {
+        let worse = match bar {
+            Bar::NearlyWorst => (peers.len() / 3).min(1 + peers.len() / 10),
+            Bar::TwoThirds => peers.len() / 3,
+        };
+        let at_the_bar = |figure: &dyn Fn(&Counts) -> f64| {
             let mut figures: Vec<_> = peers.iter().map(figure).collect();
             *figures.select_nth_unstable_by(worse, |a, b| b.total_cmp(a)).1
         };
         Some(Self {
-            blocks: nearly_worst(&|peer| peer.blocks as f64) as u64,
-            took_shares: from_fn(|level| nearly_worst(&|peer| peer.took_share(level))),
-            late_shares: from_fn(|level| nearly_worst(&|peer| peer.share(level))),
+            bar,
+            blocks: at_the_bar(&|peer| peer.blocks as f64) as u64,
+            took_shares: from_fn(|level| at_the_bar(&|peer| peer.took_share(level))),
+            late_shares: from_fn(|level| at_the_bar(&|peer| peer.share(level))),
         })
     }
 }

@@ -60,7 +60,8 @@ impl LeftoverChecks {
         }
         self.look_at = view.now + PERIOD;
         let before = &mut std::mem::take(&mut self.readings);
-        let changed = view.map.volumes.values().filter_map(|clone| match clone.history.leftovers {
+        let clones = view.map.with_leftovers.iter().map(|id| &view.map.volumes[id]);
+        let changed = clones.filter_map(|clone| match clone.history.leftovers {
             Leftovers::Checking => self.check(view, clone, before),
             Leftovers::Dropping => self.clear(view, clone, before),
             Leftovers::None | Leftovers::Kept => None,

@@ -8,16 +8,16 @@
 //! version of this map that is at least as new. No map that lacks it can then be confirmed. And those
 //! drives obey no map that lacks it, so if they are a read quorum, no fork can have anything noted.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
 use holdfast_map::{MapVersion, ServerId};
+use rustc_hash::FxHashMap;
 
 use super::Manager;
-use crate::decide::quorum::{self, Quorum};
+use crate::decide::quorum::{self, Ladder, Quorum};
 use crate::etcd::Revision;
-use crate::mirror::shuffle;
+use crate::mirror::{Key, Mirror, shuffle};
 
 /// A drive that has nothing else to write can take 100 ms over it.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(120);
@@ -29,7 +29,9 @@ const SPARED: u64 = 3;
 #[derive(Default)]
 pub struct Noting {
     /// The newest that each drive has made durable.
-    by_drive: BTreeMap<DriveId, Revision>,
+    by_drive: FxHashMap<DriveId, Revision>,
+    /// The same for each electorate, with the revisions of the records that those are from.
+    ladders: (Vec<Ladder>, Option<[Revision; 2]>),
     /// By [`Quorum`].
     marks: [Marks; 2],
     asked_at: Time,
@@ -56,6 +58,38 @@ impl Noting {
         self.marks[quorum as usize].complete
     }
 
+    fn hear(&mut self, drive: DriveId, revision: Revision) {
+        let noted = self.by_drive.entry(drive).or_default();
+        if revision > *noted {
+            self.ladders.0.iter_mut().for_each(|it| it.climb(drive, *noted, revision));
+            *noted = revision;
+        }
+        self.has_news |= self.marks.iter().any(|it| revision > it.complete);
+    }
+
+    /// Says whether more has been noted.
+    fn count(&mut self, map: &Mirror) -> bool {
+        let next = Key::Electorate.subject().and_then(|it| map.intent_version(it));
+        let elected_at = Some([map.modified(Key::Electorate), next.unwrap_or(0)]);
+        if self.ladders.1 != elected_at {
+            let noted = |drive| self.by_drive.get(&drive).copied().unwrap_or(0);
+            let ladders = quorum::electorates(map).map(|it| Ladder::new(it, noted));
+            self.ladders = (ladders.collect(), elected_at);
+        }
+        let mut is_more_noted = false;
+        for quorum in [Quorum::Read, Quorum::Write] {
+            let marks = &mut self.marks[quorum as usize];
+            let newest = match map.groups.is_empty() {
+                // Such a map has nothing to protect.
+                true => self.by_drive.values().copied().fold(marks.wanted, Revision::max),
+                false => self.ladders.0.iter().map(|it| it.newest(quorum)).min().unwrap_or(0),
+            };
+            is_more_noted |= newest > marks.complete;
+            marks.complete = marks.complete.max(newest);
+        }
+        is_more_noted
+    }
+
     /// The newest that is still waited for.
     fn awaited(&self) -> Option<Revision> {
         self.marks.iter().filter(|it| it.wanted > it.complete).map(|it| it.wanted).max()
@@ -66,10 +100,7 @@ impl Manager {
     /// A version that the mirror lacks is a fork's, or answers another manager's question.
     pub(super) fn handle_noted(&mut self, drive: DriveId, version: MapVersion) {
         if self.map.versions.contains(version) {
-            let noted = self.noting.by_drive.entry(drive).or_default();
-            *noted = version.revision.max(*noted);
-            self.noting.has_news |=
-                self.noting.marks.iter().any(|it| version.revision > it.complete);
+            self.noting.hear(drive, version.revision);
         }
     }
 
@@ -102,15 +133,10 @@ impl Manager {
         if self.noting_wake_at().is_none_or(|at| now < at) {
             return false;
         }
-        // Drives can also complete a quorum by being found to have failed, which no answer shows.
+        // A new electorate can also complete a quorum, which no answer shows.
         let must_count =
             self.noting.has_news || self.noting.marks.iter().any(|it| it.complete < it.asked);
-        let mut is_more_noted = false;
-        for quorum in [Quorum::Read, Quorum::Write].into_iter().filter(|_| must_count) {
-            if let Some(newest) = self.newest_noted(now, quorum) {
-                (self.noting.marks[quorum as usize].complete, is_more_noted) = (newest, true);
-            }
-        }
+        let is_more_noted = must_count && self.noting.count(&self.map);
         (self.noting.counted_at, self.noting.has_news) = (now, false);
         if let Some(wanted) = self.noting.awaited().filter(|_| now >= self.next_round_at()) {
             let asks_all = self.is_asking_again() || self.map.drives.len() <= MOST_ASKED_AT_FIRST;
@@ -126,19 +152,5 @@ impl Manager {
             }
         }
         is_more_noted
-    }
-
-    /// `None` if it is no newer than at the last count.
-    fn newest_noted(&self, now: Time, quorum: Quorum) -> Option<Revision> {
-        let by_drive = &self.noting.by_drive;
-        let Marks { complete, wanted, .. } = &self.noting.marks[quorum as usize];
-        let mut revisions: Vec<_> =
-            by_drive.values().chain([wanted]).filter(|&it| it > complete).collect();
-        revisions.sort_unstable();
-        revisions.dedup();
-        let noted = revisions.partition_point(|&revision| {
-            quorum::is_met(self.view(now), quorum, |drive| by_drive.get(&drive) >= Some(revision))
-        });
-        revisions[..noted].last().map(|&&it| it)
     }
 }

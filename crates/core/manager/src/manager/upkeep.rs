@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
-use holdfast_map::GroupRecord;
+use holdfast_map::{COPIES, GroupRecord};
+use holdfast_wire::control::Headroom;
 
 use super::absorptions::Absorptions;
 use super::agenda::Agenda;
 use super::leftovers::LeftoverChecks;
+use super::pace::Pace;
 use super::scheduler::Scheduler;
 use super::sweeper::Sweeper;
 use super::{Job, Manager, Task};
@@ -22,7 +24,7 @@ use crate::decide::standbys::Candidates;
 use crate::decide::{elections, erasure, limps, notices, rebuild};
 use crate::etcd::{Priority, Revision};
 use crate::fleet::View;
-use crate::mirror::{Edit, Key, Mirror, Record, shuffle};
+use crate::mirror::{Edit, Key, Mirror, Record, is_elective, shuffle};
 
 const BATCH: usize = 480;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
@@ -37,6 +39,7 @@ const STANDBYS_AT_ONCE: usize = 256;
 pub struct Upkeep {
     /// Groups that a report has shown to be stalled or irregular.
     pub agenda: Agenda,
+    pub pace: Pace,
     review_at: Time,
     /// The groups that the last review would have given a new member, each with its config then.
     growing: BTreeMap<GroupId, u32>,
@@ -77,6 +80,7 @@ impl Upkeep {
     pub fn new(now: Time) -> Self {
         Self {
             agenda: Agenda::default(),
+            pace: Pace::new(now),
             review_at: now,
             growing: BTreeMap::new(),
             next_standbys: (GroupId(0), now),
@@ -111,6 +115,7 @@ impl Upkeep {
 impl Manager {
     pub(super) fn keep_up(&mut self, now: Time) {
         self.upkeep.leftovers.expire(now);
+        self.upkeep.pace.advance(now, self.map.groups.len(), self.fleet.limps.is_congested());
         if self.upkeep.under_way > 0 || !self.session.is_usable(now) {
             return;
         }
@@ -182,9 +187,16 @@ impl Manager {
         // If their swap has failed, they wait neither for another report nor for their turn.
         last_plan.keys().for_each(|&id| self.upkeep.agenda.remove(id));
         let due = std::iter::from_fn(|| self.upkeep.agenda.pop()).take(BATCH);
+        let mut room = self.upkeep.pace.room();
         for id in last_plan.keys().copied().chain(due) {
             let Some(group) = self.map.groups.get(&id) else { continue };
-            match rebuild::review(view, &self.config, group, &mut shared) {
+            let next = rebuild::review(view, &self.config, group, &mut shared);
+            if next.as_ref().is_some_and(|it| is_elective(group, it) && can_wait(view, group)) {
+                // Its next report puts it back on the agenda.
+                let Some(rest) = room.checked_sub(1) else { continue };
+                room = rest;
+            }
+            match next {
                 Some(next) if takes_room(group, &next) => {
                     self.upkeep.growing.insert(id, group.config);
                     let has_changed = last_plan.get(&id).is_some_and(|&it| it != group.config);
@@ -231,7 +243,7 @@ impl Manager {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         let (first, due) = self.upkeep.next_standbys;
         let quiet = (now - self.upkeep.drive_added_at).min(view.listened_for());
-        if now < due || quiet < self.config.settle {
+        if now < due || quiet < self.config.settle || !self.upkeep.pace.allows_tidying() {
             return Vec::new();
         }
         let mut groups = self.map.groups.range(first..).map(|(_, group)| group);
@@ -265,11 +277,13 @@ impl Manager {
         let is_paused = self.map.notices.balancer_paused;
         let rest = settle.max(SURVEY_PERIOD_PER_GROUP * self.map.groups.len() as u32);
         match balance::need(view, &self.config) {
+            Need::Drain(_) if upkeep.pace.room() == 0 => {}
             Need::Drain(groups) => return Some(begin_moves(&self.map, groups)),
             Need::Even(_) if is_paused => upkeep.survey_at = now + rest,
             Need::Even(groups) => {
                 let since = *upkeep.uneven_since.get_or_insert(now);
-                let is_due = now - since >= self.config.balance_after;
+                let is_due =
+                    now - since >= self.config.balance_after && upkeep.pace.allows_tidying();
                 return is_due.then(|| begin_moves(&self.map, groups));
             }
             Need::Found if quiet >= settle * PATIENCE || !awaits_a_drive(view) => {
@@ -317,6 +331,18 @@ fn awaits_a_drive(view: View) -> bool {
             && matches!(view.condition(drive), DriveCondition::Starting | DriveCondition::Silent)
     };
     view.starting_bays().next().is_some() || view.map.drives.keys().any(is_awaited)
+}
+
+/// Whether it serves, and is neither short of a copy nor about to be.
+fn can_wait(view: View, group: &GroupRecord) -> bool {
+    let is_well = |drive| {
+        view.is_up(drive)
+            && view.headroom(drive) == Headroom::Enough
+            && matches!(view.map.duty(drive), Duty::InService | Duty::Limping)
+    };
+    view.is_serving(group)
+        && group.awaited().count() >= COPIES
+        && group.awaited().chain(group.members.iter().map(|it| it.drive)).all(is_well)
 }
 
 fn takes_room(old: &GroupRecord, new: &GroupRecord) -> bool {

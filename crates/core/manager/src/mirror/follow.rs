@@ -15,7 +15,8 @@ use super::layout::{PageNames, Parts, locate};
 use super::orphans::OrphanList;
 use super::records::{UNFINISHED, VERSIONS};
 use super::{
-    DriveRecord, GatewayRecord, Key, Mirror, ProjectRecord, Provision, Record, VolumeRecord,
+    DriveRecord, GatewayRecord, Key, Leftovers, Mirror, ProjectRecord, Record, VolumeRecord,
+    is_elective,
 };
 use crate::etcd::{Change, Entry, Revision};
 
@@ -32,6 +33,7 @@ pub struct News {
     pub group_founded: bool,
     pub notices: bool,
     pub groups_changed: usize,
+    pub elective_changes: usize,
     /// Those that have taken effect, or have been replaced, with their versions.
     pub intents_ended: Vec<(Subject, Revision)>,
     pub losses_accepted: Vec<GroupId>,
@@ -219,7 +221,7 @@ impl Mirror {
             Record::Drive(id, drive) => self.insert_drive(id, drive),
             Record::Group(group) => self.insert_group(group),
             Record::Gateway(gateway) => self.insert_gateway(gateway),
-            Record::Volume(volume) => self.insert_volume(*volume),
+            Record::Volume(volume) => self.insert_volume(*volume, revision),
             Record::Purge(id, purge) => {
                 self.purges_by_group.extend(purge.groups.iter().map(|&group| (group, id)));
                 self.readers_by_snapshot.extend(purge.parents.iter().map(|&parent| (parent, id)));
@@ -257,6 +259,7 @@ impl Mirror {
 
     fn insert_drive(&mut self, id: DriveId, drive: DriveRecord) {
         let moves = drive.moves;
+        self.placements.move_drive(id, self.server_of(id), drive.shard.server);
         match self.drives.insert(id, drive) {
             None => self.news.drive_added = true,
             Some(old) if old.moves != moves => {
@@ -282,15 +285,10 @@ impl Mirror {
             self.loss_recorded_at = self.loss_recorded_at.max(self.modified(Key::Group(id)));
         }
         self.permits_from = self.permits_from.max(group.permits_from());
-        let members = old.iter().flat_map(|old| &old.members);
-        for member in members.filter(|member| group.member(member.drive).is_none()) {
-            self.groups_by_drive.entry(member.drive).or_default().remove(&id);
-            self.news.routes.insert((member.drive, id));
-        }
-        for member in &group.members {
-            self.groups_by_drive.entry(member.drive).or_default().insert(id);
-            self.news.routes.insert((member.drive, id));
-        }
+        self.placements.change_group(old, &group);
+        self.news.elective_changes += usize::from(old.is_some_and(|it| is_elective(it, &group)));
+        let members = old.iter().flat_map(|old| &old.members).chain(&group.members);
+        self.news.routes.extend(members.map(|member| (member.drive, id)));
         // A standby that stays idle is in no hurry: its next report gets it the route, and so does any
         // question that it is asked.
         let stays_idle = |drive| {
@@ -299,21 +297,14 @@ impl Mirror {
             };
             old.is_some_and(is_idle) && is_idle(&group)
         };
-        for standby in old.iter().flat_map(|old| old.pure_standbys()).filter(|&it| !stays_idle(it))
-        {
-            self.standbys_by_drive.entry(standby).or_default().remove(&id);
-            self.news.routes.insert((standby, id));
-        }
-        for standby in group.pure_standbys().filter(|&it| !stays_idle(it)) {
-            self.standbys_by_drive.entry(standby).or_default().insert(id);
-            self.news.routes.insert((standby, id));
-        }
+        let standbys = old.into_iter().chain([&group]).flat_map(GroupRecord::pure_standbys);
+        self.news.routes.extend(standbys.filter(|&it| !stays_idle(it)).map(|it| (it, id)));
         self.groups.insert(id, group);
         self.summarise(id);
         self.news.groups_changed += 1;
         if is_new {
             self.news.group_founded = true;
-            self.provision(id, |bytes| bytes);
+            self.provisions.change(id, |bytes| bytes);
         }
     }
 
@@ -326,7 +317,7 @@ impl Mirror {
             false => self.old_gateways.insert(id),
         };
         if had_old == self.old_gateways.is_empty() {
-            for (gateway, volume) in Vec::from_iter(self.served_by_gateway.keys().copied()) {
+            for (gateway, volume) in Vec::from_iter(self.served.all()) {
                 self.touch(self.lane_at(gateway, volume));
             }
         }
@@ -337,10 +328,11 @@ impl Mirror {
         }
     }
 
-    fn insert_volume(&mut self, volume: VolumeRecord) {
+    fn insert_volume(&mut self, volume: VolumeRecord, revision: Revision) {
         let id = volume.spec.id;
         self.volumes_by_name.insert(volume.spec.name.clone(), id);
-        self.served_by_gateway.extend(volume.served().map(|served| (served, id)));
+        self.served.enter(&volume, revision);
+        self.with_leftovers.extend((volume.history.leftovers != Leftovers::None).then_some(id));
         self.deposed_by_gateway.extend(volume.deposed_gateways());
         let owing = volume.history.pending_tasks().flat_map(|pending_task| &pending_task.groups);
         self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
@@ -369,9 +361,8 @@ impl Mirror {
         if self.volumes_by_name.get(&volume.spec.name) == Some(&id) {
             self.volumes_by_name.remove(&volume.spec.name);
         }
-        for served in volume.served() {
-            self.served_by_gateway.remove(&served);
-        }
+        self.served.strike(&volume);
+        self.with_leftovers.remove(&id);
         for deposed in volume.deposed_gateways() {
             self.deposed_by_gateway.remove(&deposed);
         }
@@ -424,21 +415,13 @@ impl Mirror {
             return;
         }
         for group in old.0 {
-            self.provision(group, |bytes| bytes - old.1);
+            self.provisions.change(group, |bytes| bytes - old.1);
             self.volumes_by_group.remove(&(group, id));
         }
         for group in new.0 {
-            self.provision(group, |bytes| bytes + new.1);
+            self.provisions.change(group, |bytes| bytes + new.1);
             self.volumes_by_group.insert((group, id));
         }
-    }
-
-    pub(super) fn provision(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
-        let rank = |bytes| Provision::new(group, bytes);
-        let bytes = self.provisioned.entry(group).or_default();
-        self.groups_by_provisioned.remove(&rank(*bytes));
-        *bytes = change(*bytes);
-        self.groups_by_provisioned.insert(rank(*bytes));
     }
 }
 

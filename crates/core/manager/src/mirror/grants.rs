@@ -3,6 +3,7 @@
 //! Invariant: an export names the present shape of every volume that it reads. A lane's grants
 //! fit in one message: a gateway is given only so many, and its exports share the room for baselines.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
@@ -13,20 +14,13 @@ use holdfast_map::{
 };
 use holdfast_wire::control::Unchanged;
 
+use super::served::{Entry, RUN_BYTES};
 use super::{History, Mirror, Snapshot, VolumeRecord};
 use crate::LONGEST_NAME;
 use crate::etcd::Revision;
 
-/// These two and a message's routes add up to less than [`holdfast_wire::frame::MAX_BODY_BYTES`].
-/// The first is for a whole gateway, because it may restart with fewer lanes.
-const GRANTS_BYTES: usize = 16 << 20;
+/// What a lane's exports share.
 const BASELINES_BYTES: usize = 6 << 20;
-/// The most that each of these takes in a message, with its permit.
-const GRANT_BYTES: usize = 512;
-/// Beyond a holder with no name.
-const ATTACHMENT_BYTES: usize = 96;
-const SOURCE_BYTES: usize = 256;
-const RUN_BYTES: usize = 10;
 
 impl Mirror {
     /// For a lane that has those of revision `since`.
@@ -34,22 +28,21 @@ impl Mirror {
         let of_all = [self.gateways_changed_at, self.orphans.changed_at(), self.loss_recorded_at];
         let is_known = of_all.into_iter().all(|at| at <= since);
         let mut unchanged = Unchanged::default();
-        let served = || {
-            let all = self.served_at(lane.gateway);
-            all.filter(move |&(id, _)| self.lane_at(lane.gateway, id) == Some(lane))
-        };
-        let exports = served().filter(|(id, volume)| *id != volume.spec.id).count();
-        let grant = |(id, volume): (VolumeId, &VolumeRecord)| match id == volume.spec.id {
-            true => self.attachment(volume, lane),
-            false => self.export(volume, id, BASELINES_BYTES / exports),
-        };
+        let lanes = self.gateways.get(&lane.gateway).map(|it| it.info.lanes);
+        let is_its =
+            |&(id, _): &(VolumeId, Entry)| Some(lane.index) == lanes.map(|it| id.lane_among(it));
+        let served = self.served.at(lane.gateway).filter(is_its);
+        let exports = LazyCell::new(|| served.clone().filter(|(id, it)| *id != it.owner).count());
         let mut grants = Vec::new();
-        for (id, volume) in served() {
-            if is_known && self.grants_as_at(since, lane, (id, volume)) {
+        for (id, Entry { owner, changed_at, .. }) in served.clone() {
+            let is_as_it_was = || self.grants_as_at(since, lane, (id, &self.volumes[&owner]));
+            if is_known && changed_at.map_or_else(is_as_it_was, |at| at <= since) {
                 unchanged.since = since;
                 unchanged.volumes.push(id);
+            } else if id == owner {
+                grants.extend(self.attachment(&self.volumes[&owner], lane));
             } else {
-                grants.extend(grant((id, volume)));
+                grants.extend(self.export(&self.volumes[&owner], id, BASELINES_BYTES / *exports));
             }
         }
         (grants, unchanged)
@@ -68,49 +61,24 @@ impl Mirror {
             && parents.chain([volume.spec.id]).all(|it| !self.may_have_changed(it, revision))
     }
 
-    /// For an export, give its project. No quota bounds a project's exports, so they must leave as much as they take.
-    pub fn has_room_for_a_grant(&self, gateway: GatewayId, exporter: Option<&str>) -> bool {
-        let source_bytes = |layers: &Layers| SOURCE_BYTES + 2 * RUN_BYTES * layers.run_count();
-        let size_bytes = |(id, volume): (VolumeId, &VolumeRecord)| {
-            let exported = (id != volume.spec.id).then(|| volume.history.exported_as(id)).flatten();
-            let parents = volume.history.parents.iter().map(|parent| &parent.layers);
-            let sources = exported.map(|it| &it.layers).into_iter().chain(parents);
-            let names = volume.attachments.live().flat_map(|(_, it)| &it.name).map(String::len);
-            GRANT_BYTES
-                + ATTACHMENT_BYTES * volume.attachments.live().skip(1).count()
-                + names.sum::<usize>()
-                + 2 * RUN_BYTES * volume.spec.below.run_count()
-                + sources.map(source_bytes).sum::<usize>()
-        };
-        let is_exporters = |&(id, it): &(VolumeId, &VolumeRecord)| {
-            id != it.spec.id && exporter == Some(&it.tenancy.project)
-        };
-        let counted =
-            self.served_at(gateway).map(|it| size_bytes(it) * (1 + usize::from(is_exporters(&it))));
-        counted.sum::<usize>() < GRANTS_BYTES
-    }
-
     /// The id of each volume or export that the gateway serves, and the record that has it.
     pub fn served_at(&self, gateway: GatewayId) -> impl Iterator<Item = (VolumeId, &VolumeRecord)> {
-        let served =
-            self.served_by_gateway.range((gateway, VolumeId(0))..=(gateway, VolumeId::MAX));
-        served.filter_map(|(&(_, id), owner)| Some((id, self.volumes.get(owner)?)))
+        self.served.at(gateway).map(|(id, it)| (id, &self.volumes[&it.owner]))
     }
 
     /// The record that has this volume or export, if the gateway serves it.
     pub fn served_as(&self, gateway: GatewayId, id: VolumeId) -> Option<&VolumeRecord> {
-        self.volumes.get(self.served_by_gateway.get(&(gateway, id))?)
+        self.volumes.get(&self.served.get(gateway, id)?.owner)
     }
 
     /// Whether the volume or export is among the lane's grants.
     pub fn is_granted(&self, lane: LaneId, id: VolumeId) -> bool {
-        self.served_by_gateway.contains_key(&(lane.gateway, id))
-            && self.lane_at(lane.gateway, id) == Some(lane)
+        self.served.get(lane.gateway, id).is_some() && self.lane_at(lane.gateway, id) == Some(lane)
     }
 
     /// The lane that would serve a volume or export on this gateway.
     pub fn lane_at(&self, gateway: GatewayId, id: VolumeId) -> Option<LaneId> {
-        Some(self.gateways.get(&gateway)?.lane_of(id))
+        Some(LaneId { gateway, index: id.lane_among(self.gateways.get(&gateway)?.info.lanes) })
     }
 
     fn attachment(&self, volume: &VolumeRecord, lane: LaneId) -> Option<Grant> {
@@ -223,23 +191,5 @@ impl VolumeRecord {
             (&it.spec, it.generation, &it.attachments, layers, backing)
         }
         granted(self) == granted(other)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_projects_exports_leave_room_at_a_gateway() {
-        let (mut map, gateway) = (Mirror::default(), GatewayId(1));
-        let mut volume: VolumeRecord = postcard::from_bytes(&[0; 256]).unwrap();
-        volume.tenancy.project = "rival".into();
-        let exports = 1..=(GRANTS_BYTES / GRANT_BYTES / 2) as u64;
-        map.served_by_gateway.extend(exports.map(|it| ((gateway, VolumeId(it)), volume.spec.id)));
-        map.volumes.insert(volume.spec.id, volume);
-        let has_room =
-            [Some("rival"), Some("acme"), None].map(|it| map.has_room_for_a_grant(gateway, it));
-        assert_eq!(has_room, [false, true, true]);
     }
 }

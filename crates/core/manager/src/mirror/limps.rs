@@ -77,10 +77,8 @@ impl Mirror {
             Limper::Server(server) => (None, Some(server)),
             Limper::Path { .. } => (None, None),
         };
-        let in_server = server.into_iter().flat_map(|server| {
-            self.drives.iter().filter(move |(_, record)| record.shard.server == server)
-        });
-        own.into_iter().chain(in_server.map(|(&drive, _)| drive))
+        let in_server = server.into_iter().flat_map(|server| self.placements.drives_of(server));
+        own.into_iter().chain(in_server.copied())
     }
 
     /// The drive itself and its server, whether they limp or not.

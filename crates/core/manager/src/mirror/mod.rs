@@ -8,6 +8,7 @@ mod changes;
 mod council;
 mod deletes;
 mod deposed;
+mod electives;
 mod electorate;
 mod errands;
 mod follow;
@@ -21,12 +22,17 @@ mod notices;
 mod orphans;
 mod outcomes;
 mod permits;
+mod placements;
 mod premises;
 mod projects;
+mod provisions;
 mod records;
+mod recount;
 mod release_1;
+mod served;
 mod soundness;
 mod summaries;
+mod table;
 mod transitions;
 mod trash;
 mod unfinished;
@@ -47,6 +53,7 @@ pub use births::Birth;
 pub use changes::{Aspect, Topic};
 pub use council::{Council, Managers, address_digest};
 pub use deletes::Deleted;
+pub use electives::is_elective;
 pub use electorate::{Electorate, Voter};
 pub use errands::{Errand, Work};
 pub use follow::{News, Refusal};
@@ -56,6 +63,7 @@ pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use orphans::{OrphanList, Orphans};
 pub use projects::{ProjectRecord, Tenancy};
+pub use provisions::Provision;
 pub use records::{
     Doubt, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
     TenureRecord, UNFINISHED, VolumeRecord,
@@ -65,6 +73,7 @@ pub use trash::{TrashId, Trashed};
 pub use unfinished::{IMPORTING, MIXED_LABEL, MIXTURE, is_an_old_filler};
 pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};
 
+use self::table::Table;
 use crate::etcd::{Change, Revision};
 
 #[derive(Default)]
@@ -73,15 +82,17 @@ pub struct Mirror {
     pub revision: Revision,
     pub revision_base: Revision,
     pub versions: versions::Versions,
-    pub drives: BTreeMap<DriveId, DriveRecord>,
-    pub groups: BTreeMap<GroupId, GroupRecord>,
+    pub drives: Table<DriveId, DriveRecord>,
+    pub groups: Table<GroupId, GroupRecord>,
     pub gateways: BTreeMap<GatewayId, GatewayRecord>,
-    pub volumes: BTreeMap<VolumeId, VolumeRecord>,
+    pub volumes: Table<VolumeId, VolumeRecord>,
     /// By their slots.
     pub projects: BTreeMap<u64, ProjectRecord>,
     pub trash: BTreeSet<TrashId>,
     /// The volumes that have one.
     pub errands: BTreeSet<VolumeId>,
+    /// The clones that have, or may have, copies from a flattening that was called off.
+    pub with_leftovers: BTreeSet<VolumeId>,
     pub purges: BTreeMap<VolumeId, PurgeRecord>,
     /// By their shares, each with the oldest first.
     pub deleted: BTreeMap<u8, Vec<Deleted>>,
@@ -107,14 +118,12 @@ pub struct Mirror {
     changes: changes::Changes,
     accounts: projects::Accounts,
     page_names: BTreeMap<VolumeId, layout::PageNames>,
-    summaries: Vec<summaries::Summary>,
-    groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
-    /// The groups that name each drive as a standby.
-    standbys_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
+    summaries: summaries::Summaries,
+    pub placements: placements::Placements,
+    pub provisions: provisions::Provisions,
+    pub served: served::Served,
     volumes_by_name: BTreeMap<String, VolumeId>,
     volumes_by_birth: BTreeSet<(Birth, VolumeId)>,
-    /// Attached volumes and exports, each with the volume whose record has it.
-    served_by_gateway: BTreeMap<(GatewayId, VolumeId), VolumeId>,
     /// Those that have neither started since release 1 nor been removed.
     pub old_gateways: BTreeSet<GatewayId>,
     deposed_by_gateway: BTreeSet<(GatewayId, VolumeId)>,
@@ -126,9 +135,6 @@ pub struct Mirror {
     promised_by_group: BTreeSet<(GroupId, VolumeId)>,
     layer_tasks_by_group: BTreeSet<(GroupId, VolumeId)>,
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
-    /// The bytes of volumes that each group would hold if they were written in full.
-    provisioned: BTreeMap<GroupId, u64>,
-    groups_by_provisioned: BTreeSet<Provision>,
     grants_changed: BTreeMap<LaneId, Revision>,
     /// The highest of the groups'. Every lane needs permits that are no older.
     pub permits_from: Revision,
@@ -275,7 +281,7 @@ impl Mirror {
     }
 
     pub fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = GroupId> + '_ {
-        self.groups_by_drive.get(&drive).into_iter().flatten().copied()
+        self.placements.groups_on(drive).iter().copied()
     }
 
     /// The groups that every one of the drives is a member of, in order.
@@ -283,15 +289,14 @@ impl Mirror {
         &self,
         mut drives: impl Iterator<Item = DriveId> + Clone,
     ) -> impl Iterator<Item = GroupId> {
-        let is_on = |id, drive| self.groups_by_drive.get(&drive).is_some_and(|it| it.contains(&id));
+        let is_on = |id, drive| self.placements.groups_on(drive).contains(&id);
         let on_first = drives.next().into_iter().flat_map(|first| self.groups_on(first));
         on_first.filter(move |&id| drives.clone().all(|drive| is_on(id, drive)))
     }
 
     /// The groups whose routes the drive keeps: those that it is a member of, or a standby for.
     pub fn groups_listing(&self, drive: DriveId) -> impl Iterator<Item = GroupId> + '_ {
-        self.groups_on(drive)
-            .chain(self.standbys_by_drive.get(&drive).into_iter().flatten().copied())
+        self.groups_on(drive).chain(self.placements.stood_by_for(drive).iter().copied())
     }
 
     /// The groups that would lose something with the drive: a copy, or their witness.
@@ -302,11 +307,11 @@ impl Mirror {
     }
 
     pub fn load(&self, drive: DriveId) -> usize {
-        self.groups_by_drive.get(&drive).map_or(0, BTreeSet::len)
+        self.placements.groups_on(drive).len()
     }
 
     pub fn standby_load(&self, drive: DriveId) -> usize {
-        self.standbys_by_drive.get(&drive).map_or(0, BTreeSet::len)
+        self.placements.stood_by_for(drive).len()
     }
 
     pub fn rack(&self, drive: DriveId) -> &str {
@@ -386,7 +391,7 @@ impl Mirror {
     }
 
     pub fn lane_of(&self, volume: &VolumeRecord) -> Option<LaneId> {
-        Some(self.gateway_of(volume)?.lane_of(volume.spec.id))
+        self.lane_at(volume.holding_gateway()?, volume.spec.id)
     }
 
     /// A lane whose list is older than this needs a new one.
@@ -458,26 +463,9 @@ impl Mirror {
             .map(|pending_task| &pending_task.layer_task)
     }
 
-    pub fn provisioned(&self, group: GroupId) -> u64 {
-        self.provisioned.get(&group).copied().unwrap_or(0)
-    }
-
-    pub fn emptiest_groups(&self) -> impl Iterator<Item = Provision> + '_ {
-        self.groups_by_provisioned.iter().copied()
-    }
-}
-
-/// A group and its provisioned bytes, ordered by those.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Provision {
-    pub bytes: u64,
-    lot: u64,
-    pub group: GroupId,
-}
-
-impl Provision {
-    pub fn new(group: GroupId, bytes: u64) -> Self {
-        Self { bytes, lot: shuffle(group.0.into(), bytes), group }
+    /// Of drives, groups and volumes, since the mirror was made.
+    pub fn records_read(&self) -> u64 {
+        self.drives.reads() + self.groups.reads() + self.volumes.reads()
     }
 }
 

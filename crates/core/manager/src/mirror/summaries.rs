@@ -3,6 +3,8 @@
 //! Invariant: a summary is recomputed whenever its group's record, or a member's, changes. They lie
 //! side by side by number, because a large fleet reports a hundred thousand copies a second.
 
+use std::collections::BTreeSet;
+
 use holdfast_block::GroupId;
 use holdfast_map::GroupRecord;
 
@@ -17,9 +19,37 @@ pub struct Summary {
     pub is_regular: bool,
 }
 
+#[derive(Default)]
+pub struct Summaries {
+    by_number: Vec<Summary>,
+    irregular: BTreeSet<GroupId>,
+}
+
+impl Summaries {
+    fn set(&mut self, id: GroupId, summary: Summary) {
+        let position = id.0 as usize;
+        if position >= self.by_number.len() {
+            self.by_number.resize(position + 1, Summary::default());
+        }
+        self.by_number[position] = summary;
+        match summary.is_regular {
+            true => self.irregular.remove(&id),
+            false => self.irregular.insert(id),
+        };
+    }
+
+    pub(super) fn irregular(&self) -> impl Iterator<Item = GroupId> {
+        self.irregular.iter().copied()
+    }
+}
+
 impl Mirror {
+    pub fn irregular_groups(&self) -> impl Iterator<Item = &GroupRecord> {
+        self.summaries.irregular().map(|id| &self.groups[&id])
+    }
+
     pub fn summary(&self, group: GroupId) -> Summary {
-        self.summaries.get(group.0 as usize).copied().unwrap_or_default()
+        self.summaries.by_number.get(group.0 as usize).copied().unwrap_or_default()
     }
 
     pub(super) fn summarise(&mut self, id: GroupId) {
@@ -27,15 +57,10 @@ impl Mirror {
         // Its drives are fixed within a config and their `moves` only rise, so the sum does too.
         let drives = group.drives().filter_map(|drive| self.drives.get(&drive));
         let freshness = (group.config, drives.map(|drive| drive.moves).sum());
-        let summary = Summary { freshness, is_regular: self.is_regular(group) };
-        let position = id.0 as usize;
-        if position >= self.summaries.len() {
-            self.summaries.resize(position + 1, Summary::default());
-        }
-        self.summaries[position] = summary;
+        self.summaries.set(id, Summary { freshness, is_regular: self.is_regular(group) });
     }
 
-    fn is_regular(&self, group: &GroupRecord) -> bool {
+    pub(super) fn is_regular(&self, group: &GroupRecord) -> bool {
         let [a, b, c] = group.members[..] else { return false };
         let [x, y, z] = [a, b, c].map(|member| member.rack);
         group.members.iter().all(|member| member.rack == self.rack_id(member.drive))

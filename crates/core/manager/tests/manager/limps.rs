@@ -9,15 +9,15 @@ use crate::server::latest_start;
 use crate::world::{GRACE_S, World, assert_says};
 
 const QUICK: Stage = Stage { took: [0; 6], late: [0; 6] };
-const PUNCTUAL: Lateness =
+pub const PUNCTUAL: Lateness =
     Lateness { operations: 100, blocks: 100, in_drive: QUICK, on_the_way: QUICK };
 /// A tenth of the writes are 8 ms late.
 const LATE: Stage = Stage { took: [10, 10, 10, 0, 0, 0], late: [10, 10, 10, 0, 0, 0] };
-const SLOW_DRIVE: Lateness = Lateness { in_drive: LATE, ..PUNCTUAL };
+pub const SLOW_DRIVE: Lateness = Lateness { in_drive: LATE, ..PUNCTUAL };
 const SLOW_WAY: Lateness = Lateness { on_the_way: LATE, ..PUNCTUAL };
 
 /// What the server numbered `from` finds of a bay of the server numbered `to`.
-type Timing<'a> = &'a dyn Fn(usize, usize, usize) -> Lateness;
+pub type Timing<'a> = &'a dyn Fn(usize, usize, usize) -> Lateness;
 
 fn report(world: &World, from: usize, timing: Timing) -> ToManager {
     let servers = world.servers.iter().enumerate();
@@ -33,7 +33,7 @@ fn report(world: &World, from: usize, timing: Timing) -> ToManager {
     })
 }
 
-fn run(world: &mut World, seconds: u64, timing: Timing) {
+pub fn run(world: &mut World, seconds: u64, timing: Timing) {
     for _ in 0..seconds {
         for from in 0..world.servers.len() {
             let (report, from) = (report(world, from, timing), world.servers[from].id);
@@ -43,24 +43,24 @@ fn run(world: &mut World, seconds: u64, timing: Timing) {
     }
 }
 
-fn only_if(is_slow: bool, slow: Lateness) -> Lateness {
+pub fn only_if(is_slow: bool, slow: Lateness) -> Lateness {
     if is_slow { slow } else { PUNCTUAL }
 }
 
 /// Its link is bad, so it finds everyone late, and everyone finds it late.
-fn server0_limps(from: usize, to: usize, _: usize) -> Lateness {
+pub fn server0_limps(from: usize, to: usize, _: usize) -> Lateness {
     only_if((from == 0) != (to == 0), SLOW_WAY)
 }
 
-fn all_well(_: usize, _: usize, _: usize) -> Lateness {
+pub fn all_well(_: usize, _: usize, _: usize) -> Lateness {
     PUNCTUAL
 }
 
-fn blamed(world: &mut World) -> Vec<(LimpKind, String)> {
+pub fn blamed(world: &mut World) -> Vec<(LimpKind, String)> {
     world.status(0).limps.into_iter().map(|limp| (limp.kind, limp.name)).collect()
 }
 
-fn copies_out(world: &World) -> usize {
+pub fn copies_out(world: &World) -> usize {
     world.groups().iter().map(|group| group.members.len() - group.counted().count()).sum()
 }
 
@@ -509,7 +509,7 @@ fn a_limping_drive_is_offered_as_the_witness_of_last_resort() {
 }
 
 /// The server numbered `from` says that these bays of the one numbered `of` have been dropped so often.
-fn report_drops(world: &mut World, (from, of): (usize, usize), bays: &[usize], drops: u8) {
+pub fn report_drops(world: &mut World, (from, of): (usize, usize), bays: &[usize], drops: u8) {
     let dropped = bays.iter().map(|&bay| (world.servers[of].bays[bay].drive, drops)).collect();
     tell_all(world, from, LatenessReport { dropped, ..LatenessReport::empty(RackId(0)) });
 }

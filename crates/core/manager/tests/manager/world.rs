@@ -185,6 +185,7 @@ impl World {
 
     pub fn run(&mut self, seconds: u64) {
         (0..seconds * 100).for_each(|_| self.tick());
+        self.managers[0].core.assert_indexes_are_right();
     }
 
     pub fn run_until_healthy(&mut self, seconds: u64) {

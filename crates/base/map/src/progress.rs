@@ -63,6 +63,10 @@ impl ProgressMarks {
         some
     }
 
+    pub fn retain(&mut self, mut keeps: impl FnMut(GroupId) -> bool) {
+        self.0.retain(|history, _| keeps(history.group));
+    }
+
     fn raise_in(&mut self, history: History, saved: Version) -> bool {
         let rises = saved > self.0.get(&history).copied().unwrap_or_default();
         if rises {

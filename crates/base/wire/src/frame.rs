@@ -335,7 +335,12 @@ mod tests {
     }
 
     fn message(bytes: usize) -> Message {
-        let report = Report { server: "x".repeat(bytes), place: 0, drives: Vec::new() };
+        let report = Report {
+            server: "x".repeat(bytes),
+            place: 0,
+            drives: Vec::new(),
+            sequel: Default::default(),
+        };
         Message::ToManager(ToManager::Report(report))
     }
 

@@ -9,7 +9,9 @@ use std::ops::Deref;
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_map::{AttachmentId, Deposed, GatewayId, LaneId, MapReceipt};
-use holdfast_wire::control::{GatewayInfo, LaneReport, ToManager, VolumeReport, VolumeState};
+use holdfast_wire::control::{
+    GatewayInfo, LaneReport, Sequel, ToManager, VolumeReport, VolumeState,
+};
 use holdfast_wire::traffic::{Traffic, VolumeTraffic};
 
 use crate::decide::checks::check_name;
@@ -24,7 +26,7 @@ pub const MOST_ROUTES: usize = 16_384;
 /// Likewise. It hears of the rest once it has forgotten some.
 pub const MOST_DEPOSED: usize = 4096;
 /// Another manager may have granted a lane volumes that this one's mirror has yet to show.
-const MOST_EARLY_VOLUMES: usize = 16;
+pub const MOST_EARLY_VOLUMES: usize = 16;
 
 pub struct Vetted<T>(T);
 
@@ -67,6 +69,8 @@ pub struct Report {
     pub lost_groups: Vec<GroupId>,
     pub unreached: Vec<holdfast_map::ServerId>,
     pub traffic: Traffic,
+    /// It decides only what becomes of the lane's own last report.
+    pub sequel: Sequel,
 }
 
 /// The error is for the audit log.
@@ -124,6 +128,7 @@ fn vet_report(
         mut lost_groups,
         unreached,
         traffic,
+        sequel,
     } = report;
     let Traffic { per_second: _, commits_per_second: _, commits, busiest, slow_commits } = &traffic;
     if !commits.is_sound() || busiest.len() > Traffic::MOST_BUSIEST {
@@ -160,6 +165,7 @@ fn vet_report(
         lost_groups,
         unreached: unreached.iter().copied().take(MOST_UNREACHED).collect(),
         traffic,
+        sequel: *sequel,
     }))
 }
 

@@ -270,7 +270,12 @@ impl StandIn {
             counters: DriveCounters::default(),
         };
         let drives = self.drives.iter().map(describe).collect();
-        Report { server: format!("server{}", self.number), place: 0, drives }
+        Report {
+            server: format!("server{}", self.number),
+            place: 0,
+            drives,
+            sequel: Default::default(),
+        }
     }
 
     fn send(&mut self, manager: ManagerId, message: Message) {

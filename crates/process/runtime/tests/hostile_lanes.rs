@@ -122,8 +122,12 @@ fn start(name: &str) -> Message {
 
 #[test]
 fn a_lane_may_send_only_its_own_kinds_of_message_and_only_so_long() {
-    let servers_report =
-        ToManager::Report(Report { server: String::new(), place: 0, drives: Vec::new() });
+    let servers_report = ToManager::Report(Report {
+        server: String::new(),
+        place: 0,
+        drives: Vec::new(),
+        sequel: Default::default(),
+    });
     let (chain, signature) = (vec![Vec::new(); 1 << 20], Vec::new());
     let renewal = Message::Notice(Notice::Renewal(Renewal { chain, signature }));
     for (to, message, is_taken) in [

@@ -67,6 +67,7 @@ fn ping(sent: u64) -> Message {
 
 fn bulky(bytes: usize) -> Message {
     Message::ToManager(ToManager::Report(Report {
+        sequel: Default::default(),
         place: 0,
         server: "x".repeat(bytes),
         drives: Vec::new(),

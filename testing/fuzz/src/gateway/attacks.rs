@@ -25,7 +25,7 @@ pub(super) fn false_resend(extent: Extent, payload: Option<Payload>) -> Write {
 impl Intruder {
     /// The place of its permit for this volume, once it has asked for its grants again.
     pub(super) fn permit_for(&mut self, volume: VolumeId) -> u8 {
-        self.take(Step::Report(LaneReport::default()));
+        self.take(Step::Report(Box::default()));
         let place = self.permits.iter().rposition(|it| it.permit.volume == volume);
         place.expect("the volume is attached to it") as u8
     }

@@ -274,7 +274,7 @@ fn of_what_managers_are_told() {
     let offers = || {
         let mut it = Intruder::new();
         it.order(api::Request::Invite { name: "own".into(), gateway: Some(HONEST.into()) });
-        it.take(Step::Report(LaneReport::default()));
+        it.take(Step::Report(Box::default()));
         it
     };
     let it = offers();
@@ -340,6 +340,7 @@ fn of_a_report_with(it: Intruder, step: Move) {
             lost_groups,
             unreached: vec![holdfast_map::ServerId(1)],
             traffic,
+            sequel: holdfast_wire::control::Sequel { number: 1, follows: Some(1) }.into(),
         };
         // What one report says is shown only until the next.
         it.check_manager();

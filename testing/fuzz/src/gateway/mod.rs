@@ -58,7 +58,7 @@ enum Step {
     },
     /// On the stream that opened last, with the right epoch, volume, number and checksums.
     InTurn(Request),
-    Report(LaneReport),
+    Report(Box<LaneReport>),
     Relay {
         permit: u8,
         id: QuestionId,
@@ -162,7 +162,7 @@ impl Intruder {
             shared,
         };
         this.take(Step::Wait { millis: 0 });
-        this.take(Step::Report(LaneReport::default()));
+        this.take(Step::Report(Box::default()));
         let victim = this.cluster.create("victim", HONEST);
         this.cluster.create("own", HOSTILE);
         this.shared = this.cluster.create("shared", HONEST);
@@ -237,7 +237,7 @@ impl Intruder {
             Step::Report(report) => {
                 let receipt = self.receipt;
                 let revision = receipt.map_or(0, |receipt| receipt.version.revision);
-                let report = LaneReport { revision, receipt, ..report };
+                let report = LaneReport { revision, receipt, ..*report };
                 self.send(MANAGER, Message::ToManager(ToManager::LaneReport(report)));
             }
             Step::Relay { permit, id, body } => {

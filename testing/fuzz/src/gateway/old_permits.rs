@@ -125,7 +125,7 @@ impl Intruder {
             serial: 0,
             step: None,
         }];
-        self.take(Step::Report(LaneReport { volumes, ..LaneReport::default() }));
+        self.take(Step::Report(Box::new(LaneReport { volumes, ..LaneReport::default() })));
         self.take(Step::Wait { millis: 1500 });
     }
 

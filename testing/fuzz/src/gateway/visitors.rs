@@ -19,7 +19,7 @@ impl Intruder {
 
     /// Makes the move in the volume's present state, and lets the honest gateway answer it.
     fn make_move(&mut self, volume: VolumeId, step: Move) {
-        self.take(Step::Report(LaneReport::default()));
+        self.take(Step::Report(Box::default()));
         self.take(Step::Wait { millis: 100 });
         self.propose(volume, self.grants[&volume].attachments.serial, step);
         self.take(Step::Wait { millis: 1500 });
@@ -50,7 +50,7 @@ impl Intruder {
             serial,
             step: Some(step),
         }];
-        self.take(Step::Report(LaneReport { volumes, ..LaneReport::default() }));
+        self.take(Step::Report(Box::new(LaneReport { volumes, ..LaneReport::default() })));
     }
 
     pub(super) fn question_about(&self, volume: VolumeId) -> QuestionId {
@@ -72,7 +72,7 @@ impl Intruder {
         self.take(Step::Wait { millis: 1500 });
         self.cluster.admit(ClientId(2), Hello::local(volume, GuestId(3)));
         self.make_move(volume, Move::Open { migrates: true });
-        self.take(Step::Report(LaneReport::default()));
+        self.take(Step::Report(Box::default()));
         assert_eq!(self.grants[&volume].attachments.phase(), Some(holdfast_map::Phase::Heard));
     }
 
@@ -89,7 +89,7 @@ impl Intruder {
         self.greet_a_destination(name, volume);
         self.make_move(volume, Move::Hear { is_qemu: false });
         assert_eq!(self.cluster.await_verdict(MIGRANT), Some(Verdict::Admitted));
-        self.take(Step::Report(LaneReport::default()));
+        self.take(Step::Report(Box::default()));
     }
 
     /// Its guest migrates to the honest gateway, and writes there.

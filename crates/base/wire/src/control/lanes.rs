@@ -95,6 +95,7 @@ pub struct LaneReport {
     /// The usual primaries' servers that do not answer the lane.
     pub unreached: Vec<holdfast_map::ServerId>,
     pub traffic: Traffic,
+    pub sequel: Since<4, super::Sequel>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

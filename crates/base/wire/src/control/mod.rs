@@ -7,6 +7,7 @@ mod enrolment;
 mod lanes;
 mod orders;
 mod reports;
+mod sequels;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::Since;
@@ -20,6 +21,7 @@ pub use self::enrolment::*;
 pub use self::lanes::*;
 pub use self::orders::*;
 pub use self::reports::*;
+pub use self::sequels::*;
 use crate::catalog::{self, Inquiry, Saved};
 use crate::lateness::LatenessReport;
 use crate::usage::GroupUsage;
@@ -29,7 +31,7 @@ pub enum ToManager {
     Enrol(Enrolment),
     /// From each shard to every manager, each second and soon after a change.
     Report(Report),
-    /// Follows each `Report`, unless the shard has timed nothing since the last.
+    /// Follows each regular `Report`, unless the shard has timed nothing since the last.
     Lateness(LatenessReport),
     /// The outcome arrives as routes in `Orders`: pushed to every member's shard if a proposal is
     /// accepted, and sent to the proposer if it is outdated. Guests are waiting for this.

@@ -14,6 +14,7 @@ pub struct Report {
     /// No two processes that run at one time have the same. A restart keeps it, and a boot does not.
     pub place: u64,
     pub drives: Vec<DriveReport>,
+    pub sequel: Since<4, super::Sequel>,
 }
 
 /// A drive whose superblock has been read, and whose store has yet to open.

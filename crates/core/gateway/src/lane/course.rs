@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::AttachmentId;
 
+use super::reporting::Reporting;
 use crate::context::Context;
 use crate::retention::Remains;
 
@@ -26,6 +27,7 @@ pub struct Steering {
     pub spoke_at: Option<Time>,
     pub speak_at: Time,
     pub reclaim_at: Time,
+    pub reporting: Reporting,
     pub lost_groups: Vec<GroupId>,
     pub unreached: Vec<holdfast_map::ServerId>,
     /// The lane's attachments that the last grants list as deposed.
@@ -50,6 +52,7 @@ impl Steering {
             spoke_at: None,
             speak_at: cx.now,
             reclaim_at: cx.now,
+            reporting: Reporting::default(),
             lost_groups: Vec::new(),
             unreached: Vec::new(),
             deposed: Vec::new(),

@@ -10,6 +10,7 @@ mod open_writes;
 mod order;
 mod parked;
 mod relaying;
+mod reporting;
 mod requests;
 mod steering;
 
@@ -314,7 +315,9 @@ impl Node for Lane {
                 self.cx.routes.lossy_paths.hear(now, shard.server, losses);
             }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
-            (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
+            (Endpoint::Manager(id), Message::FromManager(message)) => {
+                self.handle_manager(id, message)
+            }
             _ => {}
         }
     }
@@ -323,7 +326,7 @@ impl Node for Lane {
         self.set_time(now);
         match peer {
             Endpoint::Shard(shard) => self.cut(shard),
-            Endpoint::Manager(_) => self.handle_manager_down(),
+            Endpoint::Manager(id) => self.handle_manager_down(id),
             Endpoint::Lane(_) => {}
         }
     }

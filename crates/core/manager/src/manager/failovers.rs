@@ -10,6 +10,8 @@ use holdfast_block::Time;
 use crate::api::Failover;
 
 const SWING: Duration = Duration::from_millis(50);
+/// Operators must still be told what is wrong with a fleet that never comes to rest.
+const LONGEST_PRECEDENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Failovers(Option<Run>);
@@ -54,6 +56,12 @@ impl Failovers {
     /// More proposals are likely to arrive at any moment, so long tasks should wait.
     pub fn is_in_full_swing(&self, now: Time) -> bool {
         self.0.as_ref().is_some_and(|run| now - run.last_change < SWING)
+    }
+
+    /// Whether a look at the whole map should wait.
+    pub fn has_precedence(&self, now: Time) -> bool {
+        self.is_in_full_swing(now)
+            && self.0.as_ref().is_some_and(|run| now - run.began < LONGEST_PRECEDENCE)
     }
 
     pub fn last(&self, now: Time) -> Option<Failover> {

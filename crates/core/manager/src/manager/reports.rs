@@ -42,6 +42,8 @@ impl Manager {
             }
         }
         report.drives.iter().for_each(|bay| self.handle_marks(&bay.marks));
+        let was_hearing = self.fleet.is_hearing(now, shard);
+        let Some(report) = self.fleet.hear_shard(now, shard, report) else { return };
         if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut is_behind = false;
@@ -73,15 +75,13 @@ impl Manager {
                 pending.layer_tasks.append(&mut orders.layer_tasks);
             }
         }
-        if !self.fleet.is_hearing(now, shard) {
+        if !was_hearing {
             self.ping_for_parked(now, Endpoint::Shard(shard));
         }
         for news in self.fleet.sightings.hear(now, &report) {
             self.send(Endpoint::Shard(shard), Message::FromManager(news));
         }
-        let unsettled = self.unsettled_copies(&report);
-        self.fleet.hear_shard(now, shard, report);
-        for (drive, group) in unsettled {
+        for (drive, group) in self.unsettled_copies(&report) {
             self.verify_for_surplus(now, drive, group);
             if let Some(group) = self.map.groups.get(&group)
                 && erasure::may_release_delta(self.view(now), group, drive)
@@ -247,7 +247,7 @@ impl Manager {
             );
         }
         self.newcomers.hear(now, lane.gateway);
-        self.fleet.hear_lane(now, lane, report);
+        self.fleet.hear_lane(now, &self.map, lane, report);
     }
 
     /// What the lane has done that the volume's record does not yet say.

@@ -155,7 +155,10 @@ impl Manager {
             fleet: &self.fleet,
             since: None,
         }));
-        if now >= self.upkeep.election_at && !self.map.groups.is_empty() {
+        if now >= self.upkeep.election_at
+            && !self.map.groups.is_empty()
+            && !self.is_failing_over(now)
+        {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
             batch.extend(self.plan_election(now));
             batch.extend(self.plan_council(now));

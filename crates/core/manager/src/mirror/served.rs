@@ -84,6 +84,10 @@ impl Served {
         self.0.get(&gateway).into_iter().flat_map(|at| &at.entries).map(|(&id, &it)| (id, it))
     }
 
+    pub fn count_at(&self, gateway: GatewayId) -> usize {
+        self.0.get(&gateway).map_or(0, |at| at.entries.len())
+    }
+
     pub fn get(&self, gateway: GatewayId, id: VolumeId) -> Option<Entry> {
         self.0.get(&gateway)?.entries.get(&id).copied()
     }

@@ -460,7 +460,12 @@ impl Server {
             counters: DriveCounters::default(),
         };
         let drives = self.bays.iter().enumerate().map(describe).collect();
-        Report { server: self.name.clone(), place: self.id.server.0, drives }
+        Report {
+            server: self.name.clone(),
+            place: self.id.server.0,
+            drives,
+            sequel: Default::default(),
+        }
     }
 }
 

@@ -3,13 +3,14 @@
 //! Invariant: nothing here is on the I/O path. Requests go to the managers that seem alive in
 //! turn, so one that is repeated finds another.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ManagerId, Proposal, RackId};
-use holdfast_wire::Message;
-use holdfast_wire::control::{Author, Report, ToManager};
+use holdfast_wire::control::{Author, Report, Sequel, ToManager};
 use holdfast_wire::notice::Notice;
+use holdfast_wire::{Message, Release};
 
 use crate::config::Timing;
 use crate::context::Shared;
@@ -24,6 +25,11 @@ pub struct Managers {
     /// When the ping before that was sent.
     pinged_before: Time,
     reported: Option<Time>,
+    /// When the last regular report was due. Those between have only changes, where they can.
+    reported_in_full: Option<Time>,
+    last_report: Option<Report>,
+    /// Those that have been sent that, and have not asked for a whole one since.
+    up_to_date: BTreeSet<ManagerId>,
     /// The proposals of the last heartbeat, with when each was sent, to whom, and its turn. They go to
     /// another manager as soon as theirs seems to be gone.
     proposed: Vec<(Time, ManagerId, InTurn)>,
@@ -40,6 +46,9 @@ impl Managers {
             pinged: Time::default(),
             pinged_before: Time::default(),
             reported: None,
+            reported_in_full: None,
+            last_report: None,
+            up_to_date: BTreeSet::new(),
             proposed: Vec::new(),
             unwitnessed: Vec::new(),
         }
@@ -60,6 +69,11 @@ impl Managers {
 
     pub fn handle_down(&mut self, manager: ManagerId) {
         self.set(manager, |_| None);
+        self.owe_whole_report(manager);
+    }
+
+    pub fn owe_whole_report(&mut self, manager: ManagerId) {
+        self.up_to_date.remove(&manager);
     }
 
     fn set(&mut self, manager: ManagerId, update: impl FnOnce(Option<Time>) -> Option<Time>) {
@@ -92,17 +106,48 @@ impl Managers {
     pub fn is_report_due(&self, shared: &Shared) -> bool {
         let Shared { links, timing, post, .. } = shared;
         let for_news = links.repeat_after(timing.retry(), Default::default(), timing);
-        let every = if post.has_news { for_news.min(timing.report()) } else { timing.report() };
-        self.reported.is_none_or(|reported| shared.now - reported >= every)
+        let has_waited = self.reported.is_none_or(|reported| shared.now - reported >= for_news);
+        (post.has_news && has_waited) || self.is_regular_report_due(shared)
     }
 
-    pub fn report(&mut self, shared: &mut Shared, rack: RackId, report: Report) {
+    fn is_regular_report_due(&self, shared: &Shared) -> bool {
+        self.reported_in_full.is_none_or(|at| shared.now - at >= shared.timing.report())
+    }
+
+    /// `active` is the cluster's release, as far as the drives know it.
+    pub fn report(
+        &mut self,
+        shared: &mut Shared,
+        rack: RackId,
+        mut report: Report,
+        active: Option<Release>,
+    ) {
+        let is_regular = self.is_regular_report_due(shared);
         (self.reported, shared.post.has_news) = (Some(shared.now), false);
         shared.endorsements.reported = self.reported;
         self.ping(shared);
-        self.to_all(shared, &Message::ToManager(ToManager::Report(report)));
-        if let Some(lateness) = shared.timings.take_report(rack) {
-            self.to_all(shared, &Message::ToManager(ToManager::Lateness(lateness)));
+        let has_sequels = active >= Some(Release::FOUR);
+        if has_sequels {
+            report.drives.iter_mut().for_each(|it| it.copies.sort_by_key(|copy| copy.group));
+            *report.sequel = Sequel { number: shared.now.0, follows: None };
+        }
+        let last = self.last_report.take().filter(|_| has_sequels && !is_regular);
+        let changes = last.and_then(|it| report.changes_since(&it));
+        for &(manager, _) in &self.known {
+            let is_up_to_date = !self.up_to_date.insert(manager);
+            let told = changes.as_ref().filter(|_| is_up_to_date).unwrap_or(&report).clone();
+            shared.post.send(
+                Endpoint::Manager(manager),
+                None,
+                Message::ToManager(ToManager::Report(told)),
+            );
+        }
+        self.last_report = has_sequels.then_some(report);
+        if is_regular {
+            self.reported_in_full = self.reported;
+            if let Some(lateness) = shared.timings.take_report(rack) {
+                self.to_all(shared, &Message::ToManager(ToManager::Lateness(lateness)));
+            }
         }
     }
 

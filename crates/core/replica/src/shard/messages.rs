@@ -22,7 +22,10 @@ impl Shard {
                 match from {
                     Endpoint::Shard(shard) => links.handle_sign_of_life(now, shard, timing, post),
                     // A manager pings only when someone is waiting for a fresh report.
-                    Endpoint::Manager(_) => post.has_news = true,
+                    Endpoint::Manager(id) => {
+                        post.has_news = true;
+                        self.managers.owe_whole_report(id);
+                    }
                     Endpoint::Lane(_) => {}
                 }
             }

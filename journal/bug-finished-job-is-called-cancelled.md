@@ -4,7 +4,7 @@ Found by a separate model run that tested the commands.
 
 A job's state was inferred from the present map, so a finished rename was "cancelled" after a second one.
 
-A volume's record now keeps how its last eight deletes, renames and rollbacks ended (`decide/jobs/endings.rs`). Where nothing shows it, the state is `unknown`.
+A volume's record now keeps how its last eight deletes, renames and rollbacks ended (`decide/endings.rs`). Where nothing shows it, the state is `unknown`.
 That takes up to 90 bytes, and needs release 3. Until then such jobs, and cancelled ones, are `unknown`.
 
 The test is `answers::a_job_is_known_by_how_it_ended_and_not_by_what_is_so_now`.

@@ -39,6 +39,7 @@ mod slow_commits;
 pub mod synthetic;
 mod twins;
 mod verifications;
+mod wording;
 
 pub use config::Config;
 pub use decide::spellings::plain as plain_name;

@@ -9,7 +9,7 @@
 
 use holdfast_block::VolumeId;
 
-use super::jobs::{Aim, JobId};
+use super::job_ids::{Aim, JobId};
 use super::{late_calls, lookup};
 use crate::api::{Attach, Error, JobRequest, ProjectRequest, Request, SnapshotName, TrashRequest};
 use crate::etcd::Revision;

@@ -5,6 +5,7 @@
 use std::fmt::Display;
 
 use holdfast_block::VolumeId;
+use holdfast_format::Release;
 use holdfast_map::{GatewayId, VolumeSpec};
 
 use super::Step;
@@ -102,6 +103,14 @@ pub fn deleted_already(name: impl Display, was_ever_made: bool) -> Result<Step<(
         ErrorKind::Unavailable.because(format!(
             "this map has never had {name} with that id, so either the id is wrong or the map is \
              old; see `holdfast status`"
+        ))
+    })
+}
+
+pub fn check_is_release_4(map: &Mirror, what: &str) -> Result<(), Error> {
+    (map.active_release() >= Release::FOUR).then_some(()).ok_or_else(|| {
+        ErrorKind::Conflict.because(format!(
+            "{what} only once the upgrade to release 4 is finished; see `holdfast upgrade status`"
         ))
     })
 }

@@ -11,9 +11,8 @@ use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, Member};
 use holdfast_wire::control::Headroom;
 
-use super::balance::{MOST_AT_ONCE, levels};
 use super::copysets::{Copyset, Copysets};
-use super::placement::{Candidate, Placer};
+use super::placement::{Candidate, MOST_AT_ONCE, Placer, levels};
 use crate::api::Duty;
 use crate::fleet::View;
 use crate::{COPIES, Config};

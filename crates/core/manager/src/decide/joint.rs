@@ -12,9 +12,6 @@ use super::{Step, checks, layers, lookup, projects, snapshots};
 use crate::api::{Charge, Error, ErrorKind, Owners, SnapshotName};
 use crate::mirror::{Edit, Mirror, Snapshot, SnapshotKind, VolumeRecord};
 
-/// One transaction has room for only so many.
-pub const MOST_VOLUMES: usize = 16;
-
 /// The volumes in `with` get snapshots of the same name.
 pub fn create<'a>(
     map: &'a Mirror,
@@ -35,7 +32,7 @@ pub fn create<'a>(
         }
         return check_whole(map, found, with).map(|()| Step::Done(found));
     }
-    let volumes = lookup_all(map, &new.volume, with)?;
+    let volumes = lookup::together(map, &new.volume, with)?;
     let taken = take(map, &volumes, &new.name, owners, token.stamp, unix_time)?;
     let added = Charge { snapshots: taken.len() as u64, ..Charge::default() };
     let tally = projects::admit(map, &map.project_of(volumes[0]), added)?;
@@ -91,35 +88,6 @@ fn check_whole(map: &Mirror, (first, snapshot): Found, with: &[String]) -> Resul
             "this snapshot has been taken, but is no longer whole: it lacks {name}. Delete the rest, and take another"
         )))
     })
-}
-
-/// The first, and those that may be taken with it.
-pub fn lookup_all<'a>(
-    map: &'a Mirror,
-    first: &str,
-    with: &[String],
-) -> Result<Vec<&'a VolumeRecord>, Error> {
-    if with.len() >= MOST_VOLUMES {
-        return Err(ErrorKind::Invalid
-            .because(format!("one snapshot can span at most {MOST_VOLUMES} volumes")));
-    }
-    let first = lookup::volume(map, first)?;
-    let (mut volumes, project) = (vec![first], &first.tenancy.project);
-    for name in with {
-        // A project's credential has been checked only against the first.
-        let Some(volume) =
-            lookup::volume(map, name).ok().filter(|it| it.tenancy.project == *project)
-        else {
-            return Err(
-                ErrorKind::NotFound.because(format!("project {project} has no volume {name:?}"))
-            );
-        };
-        if volumes.iter().any(|it| it.spec.id == volume.spec.id) {
-            return Err(ErrorKind::Invalid.because(format!("{name} is named twice")));
-        }
-        volumes.push(volume);
-    }
-    Ok(volumes)
 }
 
 fn check_can_meet(map: &Mirror, volumes: &[&VolumeRecord], name: &str) -> Result<(), Error> {

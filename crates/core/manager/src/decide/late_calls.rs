@@ -10,8 +10,8 @@
 use holdfast_block::LayerId;
 use holdfast_map::GatewayId;
 
-use super::jobs::{Aim, JobId};
-use super::{affected, lookup, notices};
+use super::job_ids::{Aim, JobId};
+use super::{affected, lookup, slots};
 use crate::api::{Error, ErrorKind, JobRequest, NewJob, ProjectRequest, Request, SnapshotName};
 use crate::etcd::Revision;
 use crate::fleet::View;
@@ -130,7 +130,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         | Request::Undrain { place }
         | Request::StartMaintenance { place, .. }
         | Request::EndMaintenance { place } => {
-            notices::find(view, place).map(|it| map.duties_around(&it)).unwrap_or_default()
+            slots::find(view, place).map(|it| map.duties_around(&it)).unwrap_or_default()
         }
         Request::Job(JobRequest::Begin { volume, job: NewJob::Flatten { .. } }) => {
             of_volume(map, volume, &[Flattening, Attachment])
@@ -150,7 +150,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
             Some(JobId::Scrub(_)) | None => Vec::new(),
         },
         Request::Remove { place, .. } | Request::Job(JobRequest::Remove { place }) => {
-            let scope = super::slots::find_to_remove(view, place);
+            let scope = slots::find_to_remove(view, place);
             scope.map(|it| map.duties_around(&it)).unwrap_or_default()
         }
         Request::PauseBalancer { .. } => vec![Topic::Balancer],

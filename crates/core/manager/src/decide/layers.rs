@@ -26,7 +26,7 @@ pub fn save(map: &Mirror, volume: VolumeRecord) -> Edit {
 
 /// For a change that must give no group a task.
 pub fn save_without_tasks(map: &Mirror, mut volume: VolumeRecord) -> Edit {
-    super::jobs::note_endings(map, &mut volume);
+    super::endings::note_endings(map, &mut volume);
     map.put(Record::Volume(Box::new(volume)))
 }
 

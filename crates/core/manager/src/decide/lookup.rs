@@ -7,6 +7,9 @@ use holdfast_map::{GatewayId, Source};
 use crate::api::{Error, ErrorKind, SnapshotName};
 use crate::mirror::{GatewayRecord, Mirror, Snapshot, VolumeRecord};
 
+/// One transaction has room for only so many.
+pub const MOST_VOLUMES: usize = 16;
+
 pub type Found<'a> = (&'a VolumeRecord, &'a Snapshot);
 
 pub fn volume<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> {
@@ -79,4 +82,41 @@ pub fn gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a GatewayRec
 
 pub fn gateway_name<'a>(map: &'a Mirror, volume: &VolumeRecord) -> &'a str {
     map.gateway_of(volume).map_or("?", |gateway| &gateway.info.name)
+}
+
+pub fn has_clones(map: &Mirror, volume: &VolumeRecord) -> bool {
+    volume.history.snapshots.iter().any(|snapshot| is_needed(map, (volume, snapshot)))
+}
+
+/// Until its groups have shut it out, a purged clone's old gateway could still read through it, so that counts.
+pub fn is_needed(map: &Mirror, (volume, snapshot): Found) -> bool {
+    map.readers_of((volume.spec.id, snapshot.top())).next().is_some()
+}
+
+/// The first, and those that may be taken with it.
+pub fn together<'a>(
+    map: &'a Mirror,
+    first: &str,
+    with: &[String],
+) -> Result<Vec<&'a VolumeRecord>, Error> {
+    if with.len() >= MOST_VOLUMES {
+        return Err(ErrorKind::Invalid
+            .because(format!("one snapshot can span at most {MOST_VOLUMES} volumes")));
+    }
+    let first = volume(map, first)?;
+    let (mut volumes, project) = (vec![first], &first.tenancy.project);
+    for name in with {
+        // A project's credential has been checked only against the first.
+        let Some(volume) = volume(map, name).ok().filter(|it| it.tenancy.project == *project)
+        else {
+            return Err(
+                ErrorKind::NotFound.because(format!("project {project} has no volume {name:?}"))
+            );
+        };
+        if volumes.iter().any(|it| it.spec.id == volume.spec.id) {
+            return Err(ErrorKind::Invalid.because(format!("{name} is named twice")));
+        }
+        volumes.push(volume);
+    }
+    Ok(volumes)
 }

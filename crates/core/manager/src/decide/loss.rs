@@ -10,14 +10,12 @@ use holdfast_block::{BLOCK_BYTES, DriveId, GroupId, Version};
 use holdfast_map::{AcceptedLoss, GroupRecord, VolumeSpec};
 use holdfast_wire::control::{CopyState, DriveState, Stall};
 
-use super::placement::Placer;
-use super::rebuild::awaited_for_tail;
-use super::rebuild::racks;
+use super::placement::{Placer, racks};
 use super::{Step, affected, erasure};
 use crate::api::{AcceptLoss, Affected, DriveCondition, Duty, Error, ErrorKind};
-use crate::diagnosis::some;
 use crate::fleet::View;
 use crate::mirror::{Edit, Record};
+use crate::wording::some;
 
 /// They go in one transaction, which etcd limits.
 const GROUPS_AT_ONCE: usize = 32;
@@ -473,4 +471,12 @@ fn awaits(group: GroupId, drive: DriveId) -> Error {
         "drive {drive} of {group} is still there, and may bring the data back; `holdfast status` \
          says how. If it cannot, take it out of its server first"
     ))
+}
+
+/// The drives without which the group does not go on, since they may have its last writes or the blocks beneath.
+pub fn awaited_for_tail<'a>(view: View<'a>, group: &GroupRecord) -> &'a [DriveId] {
+    match view.stall(group.id) {
+        Some(Stall::SurvivorIsDamaged { missing, .. } | Stall::TailInDoubt { missing }) => missing,
+        _ => &[],
+    }
 }

@@ -7,7 +7,7 @@ use holdfast_block::VolumeId;
 use holdfast_map::VolumeSpec;
 use twox_hash::XxHash3_64;
 
-use super::{Step, checks, layers, volumes};
+use super::{Step, checks, layers};
 use crate::LONGEST_NAME;
 use crate::api::{Error, ErrorKind};
 use crate::mirror::{Edit, IMPORTING, Mirror, Record, VolumeRecord};
@@ -93,7 +93,7 @@ pub fn change<'a>(
     if name == to {
         return Ok(Step::Done(volume));
     } else if map.volume_named(to).is_some() {
-        return Err(volumes::name_is_taken(to));
+        return Err(name_is_taken(to));
     }
     checks::check_detached(map, volume)?;
     if volume.history.exports().next().is_some() {
@@ -131,4 +131,9 @@ pub fn give(map: &Mirror, mut renamed: VolumeRecord, name: &str) -> Edit {
 pub fn no_such_pair(name: &str, id: VolumeId) -> Error {
     ErrorKind::NotFound
         .because(format!("no volume named {name:?} has the id {id}; see `holdfast volume list`"))
+}
+
+pub fn name_is_taken(name: &str) -> Error {
+    ErrorKind::Conflict
+        .because(format!("a volume named {name:?} already exists; choose another name"))
 }

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use holdfast_block::DriveId;
 
-use super::balance::{self, FULLEST};
-use super::rebuild::{has_work_waiting, racks};
-use super::{Step, erasure, loss, tokens};
+use super::placement::{self, FULLEST, racks};
+use super::rebuild::has_work_waiting;
+use super::{Step, erasure, loss, slots, tokens};
 use crate::COPIES;
-use crate::api::{DriveCondition, Duty, Error, ErrorKind, Place, PlaceKind};
+use crate::api::{DriveCondition, Duty, Error, ErrorKind, Place};
 use crate::fleet::View;
 use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
 
@@ -24,13 +24,13 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 type Outcome = Result<Step<Place>, Error>;
 
 pub fn drain(view: View, place: &Place) -> Outcome {
-    let scope = find(view, place)?;
+    let scope = slots::find(view, place)?;
     drain_or_end_waits(view, &scope, || holds_up_a_merge(view, &scope))
 }
 
 /// The consent is to the waits of the moment, so nothing of it outlasts them.
 pub fn give_up(view: View, place: &Place) -> Outcome {
-    let scope = find(view, place)?;
+    let scope = slots::find(view, place)?;
     let drives = || view.map.drives_in(&scope);
     match loss::give_up_tails(view, drives())? {
         Some(edit) => Ok(Step::Edit(edit)),
@@ -67,7 +67,7 @@ fn draining(view: View, scope: &Scope) -> Result<Notices, Error> {
 
 /// Begins a drain, at whose end the managers remove the place.
 pub fn begin_removal(view: View, place: &Place) -> Result<Step<Scope>, Error> {
-    let (map, scope) = (view.map, super::slots::find_to_remove(view, place)?);
+    let (map, scope) = (view.map, slots::find_to_remove(view, place)?);
     let is_noted = map.notices.draining.contains(&scope);
     if !is_noted && map.drives_in(&scope).all(|it| map.duty(it) == Duty::Removed) {
         return Ok(Step::Done(scope));
@@ -84,7 +84,7 @@ fn is_dead(view: View, drive: DriveId) -> bool {
 /// Also lets back what has limped there, and undoes the removal of the whole place. A part that was removed by itself stays so: it may
 /// have been switched off a moment ago, and still look fit to be given copies.
 pub fn undrain(view: View, place: &Place) -> Outcome {
-    let (map, scope) = (view.map, find(view, place)?);
+    let (map, scope) = (view.map, slots::find(view, place)?);
     check_no_wider_notice(map, &scope, map.notices.draining.iter(), "being drained")?;
     Ok(change(map, &scope, |notices| {
         notices.draining.retain(|other| !includes(map, &scope, other));
@@ -97,7 +97,7 @@ pub fn undrain(view: View, place: &Place) -> Outcome {
 }
 
 pub fn remove(view: View, place: &Place, give_up_blocks: bool) -> Outcome {
-    let (map, scope) = (view.map, super::slots::find_to_remove(view, place)?);
+    let (map, scope) = (view.map, slots::find_to_remove(view, place)?);
     let (copies, _) = erasure::copies_in(view, &scope);
     if copies > 0 {
         let remedy = match map.drives_in(&scope).all(|drive| map.is_leaving(drive)) {
@@ -143,7 +143,7 @@ pub fn remove(view: View, place: &Place, give_up_blocks: bool) -> Outcome {
 }
 
 pub fn start_maintenance(view: View, place: &Place, window: Window) -> Outcome {
-    let (map, scope) = (view.map, find(view, place)?);
+    let (map, scope) = (view.map, slots::find(view, place)?);
     if window.length.is_zero() || window.length > LONGEST_MAINTENANCE {
         let why = "maintenance lasts from a second to a week; for longer, drain it instead";
         return Err(ErrorKind::Invalid.because(why));
@@ -165,7 +165,7 @@ pub fn start_maintenance(view: View, place: &Place, window: Window) -> Outcome {
 }
 
 pub fn end_maintenance(view: View, place: &Place) -> Outcome {
-    let (map, scope) = (view.map, find(view, place)?);
+    let (map, scope) = (view.map, slots::find(view, place)?);
     check_no_wider_notice(map, &scope, map.notices.maintenance.keys(), "in maintenance")?;
     Ok(change(map, &scope, |notices| {
         notices.maintenance.retain(|other, _| !includes(map, &scope, other));
@@ -230,30 +230,6 @@ fn check_no_wider_notice<'a>(
     )))
 }
 
-pub fn find(view: View, place: &Place) -> Result<Scope, Error> {
-    let name = &place.name;
-    let scope = match place.kind {
-        PlaceKind::Drive => find_drive(view, name).map(Scope::Drive),
-        PlaceKind::Server => Some(Scope::Server(name.clone())),
-        PlaceKind::Rack => Some(Scope::Rack(name.clone())),
-    };
-    // Its drives may all have been taken to another server or rack since the notice was given.
-    let Notices { draining, maintenance, .. } = &view.map.notices;
-    let is_noted = |scope: &Scope| draining.contains(scope) || maintenance.contains_key(scope);
-    scope.filter(|it| is_noted(it) || view.map.drives_in(it).next().is_some()).ok_or_else(|| {
-        ErrorKind::NotFound.because(format!("there is no {place}; see `holdfast status --drives`"))
-    })
-}
-
-/// Of the drives that have been in a slot, the one that is there now, or else the one in use.
-fn find_drive(view: View, name: &str) -> Option<DriveId> {
-    let slot = name.split_once(':');
-    let named = (view.map.drives.iter())
-        .filter(|(id, it)| slot == Some((&it.server, &it.slot)) || id.to_string() == name);
-    let is_there = |id| view.bay(id).is_some_and(|bay| bay.drive == Some(id));
-    named.map(|(&id, _)| id).max_by_key(|&id| (is_there(id), view.map.load(id)))
-}
-
 /// Even an empty drive may be needed: it may be all that its rack has to rebuild onto.
 ///
 /// What is dead is rebuilt in any case, as far as there is room, and draining it only ends the wait.
@@ -278,8 +254,8 @@ fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
         let left = capacities.len();
         return refuse(format!("only {left} racks would have working drives, for {COPIES} copies"));
     }
-    let one_copy = balance::group_sizes(view).iter().sum::<f64>();
-    let levels = balance::levels(&capacities, one_copy * COPIES as f64, one_copy);
+    let one_copy = placement::group_sizes(view).iter().sum::<f64>();
+    let levels = placement::levels(&capacities, one_copy * COPIES as f64, one_copy);
     match levels.into_iter().find(|&(_, level)| level > FULLEST && !is_dead) {
         Some((rack, level)) => {
             refuse(format!("the drives of rack {rack} would be {:.0}% full", level * 100.0))

@@ -9,11 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{DriveId, GroupId};
 use holdfast_wire::control::{DriveReport, Headroom};
 
-use super::balance::{FULLEST, group_sizes};
 use crate::api::Duty;
 use crate::fleet::View;
 use crate::mirror::shuffle;
 
+/// Of groups that are founded or given new members. They go in one swap, which etcd limits.
+pub const MOST_AT_ONCE: usize = 100;
+/// No move or rebuild takes a drive beyond this share of its capacity.
+pub const FULLEST: f64 = 0.9;
 /// Sizes are compared to this many binary digits. Otherwise drives of nearly one size would always
 /// come in the same order, and meet the same partners.
 const SIZE_DIGITS: u32 = 5;
@@ -188,4 +191,37 @@ fn still_to_arrive(
         || (view.map.groups[&id].member(drive))
             .is_none_or(|it| it.counted_since.is_some_and(|since| since <= config));
     if is_whole { 0.0 } else { (sizes[id.0 as usize] - blocks as f64).max(0.0) }
+}
+
+pub fn racks<'a>(view: View<'a>, drives: impl Iterator<Item = DriveId>) -> BTreeSet<&'a str> {
+    drives.map(|drive| view.map.rack(drive)).collect()
+}
+
+/// In blocks, by group number: the most that any copy reports.
+pub fn group_sizes(view: View) -> Vec<f64> {
+    let mut sizes = vec![0.0f64; view.map.next_group().0 as usize];
+    let bays = view.reports().flat_map(|(_, report)| &report.drives);
+    for copy in bays.flat_map(|bay| &bay.copies) {
+        if let Some(size) = sizes.get_mut(copy.group.0 as usize) {
+            *size = size.max(copy.blocks as f64);
+        }
+    }
+    sizes
+}
+
+/// How full each rack is if `total` is shared by capacity, except that none gets over `one_copy`.
+pub fn levels<'a>(
+    capacities: &BTreeMap<&'a str, f64>,
+    mut total: f64,
+    one_copy: f64,
+) -> BTreeMap<&'a str, f64> {
+    let mut racks: Vec<_> = capacities.iter().map(|(&rack, &capacity)| (rack, capacity)).collect();
+    racks.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let mut unfilled: f64 = capacities.values().sum();
+    let fill = |(rack, capacity): (&'a str, f64)| {
+        let share = (total * capacity / unfilled).min(one_copy);
+        (total, unfilled) = (total - share, unfilled - capacity);
+        (rack, share / capacity)
+    };
+    racks.into_iter().map(fill).collect()
 }

@@ -6,14 +6,13 @@
 //! the group has only one whole copy. One that was ever counted stays until three others are.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, Time};
 use holdfast_map::{GroupRecord, Member, Relocation};
 use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::outages::Outages;
-use super::placement::Placer;
+use super::placement::{Placer, racks};
 use super::quorum::Quorum;
 use super::standbys::{self, Candidates};
 use super::{erasure, limps, loss, rivals};
@@ -100,7 +99,7 @@ pub fn review<'a>(
     if view.is_serving(group) {
         next.tail_given_up_on.clear();
     } else if waits_in_vain(view, group) {
-        next.tail_given_up_on.extend(awaited_for_tail(view, group));
+        next.tail_given_up_on.extend(loss::awaited_for_tail(view, group));
     }
     next.has_no_old_copy = has_no_old_copy(view, config, group, &next.members);
     let drives = next.members.iter().map(|member| member.drive);
@@ -144,17 +143,9 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
             .all(|it| outdated.contains(&it) || (missing.contains(&it) && is_gone(it)))
 }
 
-/// The drives without which the group does not go on, since they may have its last writes or the blocks beneath.
-pub fn awaited_for_tail<'a>(view: View<'a>, group: &GroupRecord) -> &'a [DriveId] {
-    match view.stall(group.id) {
-        Some(Stall::SurvivorIsDamaged { missing, .. } | Stall::TailInDoubt { missing }) => missing,
-        _ => &[],
-    }
-}
-
 /// No grace period ends this wait: a copy that returned after it would be overwritten.
 fn waits_in_vain(view: View, group: &GroupRecord) -> bool {
-    let missing = awaited_for_tail(view, group);
+    let missing = loss::awaited_for_tail(view, group);
     let is_away = |drive| !view.is_up(drive) && view.opening_anywhere(drive).is_none();
     let only_doubts = matches!(view.stall(group.id), Some(Stall::TailInDoubt { .. }));
     // One that has failed to open may only be late.
@@ -393,8 +384,4 @@ fn has_no_room_to_return(view: View, group: &GroupRecord, member: &Member) -> bo
         && !group.excused.contains(&drive)
         && view.headroom(drive) != Headroom::Enough
         && view.headroom(group.primary) == Headroom::Enough
-}
-
-pub fn racks<'a>(view: View<'a>, drives: impl Iterator<Item = DriveId>) -> BTreeSet<&'a str> {
-    drives.map(|drive| view.map.rack(drive)).collect()
 }

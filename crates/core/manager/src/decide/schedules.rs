@@ -10,17 +10,10 @@ use crate::api::{Charge, Schedule, Schedules, SnapshotName};
 use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Snapshot, SnapshotKind, VolumeRecord};
 
-/// No caller can give a snapshot this owner.
-pub const OWNER: &str = "schedule";
-
-pub fn owner_of(snapshot: &Snapshot) -> Option<&str> {
-    if *snapshot.kind == SnapshotKind::Scheduled { Some(OWNER) } else { snapshot.owner.as_deref() }
-}
-
 /// Newest first.
 pub fn taken(volume: &VolumeRecord) -> impl Iterator<Item = &Snapshot> {
     let snapshots = volume.history.snapshots.iter().rev();
-    snapshots.filter(|it| owner_of(it) == Some(OWNER) && it.trashed.is_none())
+    snapshots.filter(|it| snapshots::owner_of(it) == Some(snapshots::OWNER) && it.trashed.is_none())
 }
 
 /// The instants of which some member's snapshot is not ready, and whether that has failed.
@@ -81,7 +74,8 @@ pub fn take_if_due(
         is_due.then(|| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(now)))?;
     let name = format!("auto-{}", time.to_string().replace(['-', ':'], ""));
     if set.len() > 1 {
-        let owners = set.iter().map(|it| (it.spec.name.clone(), OWNER.to_owned())).collect();
+        let owners =
+            set.iter().map(|it| (it.spec.name.clone(), snapshots::OWNER.to_owned())).collect();
         return joint::take(view.map, set, &name, &owners, now, now).ok();
     }
     let is_free = first.history.snapshots.iter().all(|it| it.name != name);

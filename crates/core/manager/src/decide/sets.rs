@@ -6,7 +6,7 @@
 use holdfast_block::VolumeId;
 use holdfast_format::Release;
 
-use super::{joint, layers};
+use super::{checks, layers, lookup};
 use crate::api::{Error, ErrorKind, PerSchedule, Schedule, VolumeSettings};
 use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Tenancy, VolumeRecord};
@@ -66,14 +66,6 @@ pub fn describe(map: &Mirror, volume: &VolumeRecord) -> Option<Box<PerSchedule<S
     (map.active_release() >= Release::FOUR).then(|| Box::new(PerSchedule { snapshots, backups }))
 }
 
-pub fn check_is_release_4(map: &Mirror, what: &str) -> Result<(), Error> {
-    (map.active_release() >= Release::FOUR).then_some(()).ok_or_else(|| {
-        ErrorKind::Conflict.because(format!(
-            "{what} only once the upgrade to release 4 is finished; see `holdfast upgrade status`"
-        ))
-    })
-}
-
 /// Enters the sets that the settings declare in the volume's `next` tenancy. Gives the edit of the other members.
 pub fn change(
     view: View,
@@ -82,10 +74,10 @@ pub fn change(
     settings: &VolumeSettings,
 ) -> Result<Edit, Error> {
     let map = view.map;
-    let named = joint::lookup_all(map, &volume.spec.name, &settings.scheduled_with)?;
+    let named = lookup::together(map, &volume.spec.name, &settings.scheduled_with)?;
     let moves = next.project != volume.tenancy.project;
     if named.len() > 1 {
-        check_is_release_4(map, "volumes can be scheduled together")?;
+        checks::check_is_release_4(map, "volumes can be scheduled together")?;
         if moves || Of::BOTH.iter().all(|of| of.order_in(settings).is_none()) {
             let why = "scheduled_with goes with a schedule, and not with a move to another project";
             return Err(ErrorKind::Invalid.because(why));

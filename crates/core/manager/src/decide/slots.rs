@@ -1,4 +1,4 @@
-//! Which drive a drain or a removal means by `SERVER:SLOT`.
+//! Which place a request names, and which drive a drain or a removal means by `SERVER:SLOT`.
 //!
 //! Invariant: a slot that has had several drives stands only for one that is being drained. So a removal
 //! that was meant for a drive never takes its successor, however often it is repeated. Nor does a drain, until the
@@ -6,10 +6,9 @@
 
 use holdfast_block::DriveId;
 
-use super::notices;
 use crate::api::{Duty, Error, ErrorKind, Place, PlaceKind};
 use crate::fleet::View;
-use crate::mirror::Scope;
+use crate::mirror::{Notices, Scope};
 
 fn drives_of(view: View, place: &Place) -> Vec<DriveId> {
     let slot = place.name.split_once(':').filter(|_| place.kind == PlaceKind::Drive);
@@ -28,7 +27,7 @@ pub fn check_drain(view: View, place: &Place) -> Result<(), Error> {
 pub fn find_to_remove(view: View, place: &Place) -> Result<Scope, Error> {
     let drives = drives_of(view, place);
     if drives.len() < 2 {
-        return notices::find(view, place);
+        return find(view, place);
     }
     let is_drained = |it: &&DriveId| view.map.notices.draining.contains(&Scope::Drive(**it));
     if let [&drive] = Vec::from_iter(drives.iter().filter(is_drained))[..] {
@@ -50,4 +49,28 @@ fn ambiguous(view: View, place: &Place, drives: &[DriveId], verb: &str) -> Error
         place.name,
         Vec::from_iter(drives.iter().map(describe)).join("; ")
     ))
+}
+
+pub fn find(view: View, place: &Place) -> Result<Scope, Error> {
+    let name = &place.name;
+    let scope = match place.kind {
+        PlaceKind::Drive => find_drive(view, name).map(Scope::Drive),
+        PlaceKind::Server => Some(Scope::Server(name.clone())),
+        PlaceKind::Rack => Some(Scope::Rack(name.clone())),
+    };
+    // Its drives may all have been taken to another server or rack since the notice was given.
+    let Notices { draining, maintenance, .. } = &view.map.notices;
+    let is_noted = |scope: &Scope| draining.contains(scope) || maintenance.contains_key(scope);
+    scope.filter(|it| is_noted(it) || view.map.drives_in(it).next().is_some()).ok_or_else(|| {
+        ErrorKind::NotFound.because(format!("there is no {place}; see `holdfast status --drives`"))
+    })
+}
+
+/// Of the drives that have been in a slot, the one that is there now, or else the one in use.
+fn find_drive(view: View, name: &str) -> Option<DriveId> {
+    let slot = name.split_once(':');
+    let named = (view.map.drives.iter())
+        .filter(|(id, it)| slot == Some((&it.server, &it.slot)) || id.to_string() == name);
+    let is_there = |id| view.bay(id).is_some_and(|bay| bay.drive == Some(id));
+    named.map(|(&id, _)| id).max_by_key(|&id| (is_there(id), view.map.load(id)))
 }

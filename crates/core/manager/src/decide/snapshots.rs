@@ -6,15 +6,16 @@
 use holdfast_block::{LayerId, VolumeId};
 
 use super::lookup::Found;
-use super::tokens::Token;
 use super::usage::Contents;
-use super::{Step, checks, layers, lookup, projects, schedules, sets, tenancy, trash, volumes};
+use super::{Step, checks, layers, lookup, projects, tenancy, tokens, volumes};
 use crate::api::{
     Error, ErrorKind, ExportInfo, Listing, Owners, SnapshotInfo, SnapshotName, SnapshotState,
 };
 use crate::fleet::View;
 use crate::mirror::{Edit, MIXTURE, Mirror, Record, Snapshot, SnapshotKind, Trashed, VolumeRecord};
 
+/// No caller can give a snapshot this owner.
+pub const OWNER: &str = "schedule";
 /// A volume and all its pages are deleted in one transaction, which etcd limits to 128 keys.
 const MOST_SNAPSHOTS: usize = 1000;
 /// Of the layers that a volume reads. Each branch that a rollback left, and a snapshot keeps, adds one.
@@ -52,13 +53,13 @@ pub fn check_owners(
 ) -> Result<(), Error> {
     owners.iter().try_for_each(|(volume, owner)| {
         checks::check_name(owner, "snapshot's owner")?;
-        if owner == schedules::OWNER {
+        if owner == OWNER {
             Err(ErrorKind::Invalid.because(format!("the owner {owner:?} is kept for the managers")))
         } else if !is_taken(volume) {
             let why = format!("{volume:?} is given an owner, but gets no snapshot");
             Err(ErrorKind::Invalid.because(why))
         } else {
-            sets::check_is_release_4(map, "a snapshot can have an owner")
+            checks::check_is_release_4(map, "a snapshot can have an owner")
         }
     })
 }
@@ -122,12 +123,12 @@ pub fn delete(view: View, name: &SnapshotName, id: &mut Option<u64>) -> Result<S
     }
     let (volume, snapshot) = found?;
     *id = Some(id_of((volume, snapshot)));
-    if !trash::is_needed(map, (volume, snapshot)) {
+    if !lookup::is_needed(map, (volume, snapshot)) {
         return Ok(Step::Edit(layers::save(map, without(map, volume.clone(), snapshot))));
     } else if !snapshot.exports.is_empty() {
         return Ok(unexport(map, name, None)?.map(drop));
     }
-    let hidden = with(volume, snapshot, |it| trash::put_snapshot(it, view.fleet.unix_time, 0));
+    let hidden = with(volume, snapshot, |it| put_snapshot(it, view.fleet.unix_time, 0));
     Ok(Step::Edit(layers::save(map, hidden)))
 }
 
@@ -157,10 +158,6 @@ pub fn rollback<'a>(
     next.map_or(Ok(Step::Done(volume)), |it| save_rollback(view.map, it).map(Step::Edit))
 }
 
-pub fn rollback_token(token: u64, snapshot: &str, id: Option<u64>, purges: bool) -> Token {
-    Token::new(token, &(snapshot, id, purges))
-}
-
 /// `None` if an earlier try has done it.
 pub fn rolled_back(
     view: View,
@@ -170,7 +167,7 @@ pub fn rolled_back(
     purges: bool,
 ) -> Result<Option<VolumeRecord>, Error> {
     let (map, unix_time) = (view.map, view.fleet.unix_time);
-    let token = rollback_token(token, &to.name, id, purges);
+    let token = tokens::rollback_token(token, &to.name, id, purges);
     if token.is_repeat_of(&volume.history.rollbacks)? {
         return Ok(None);
     }
@@ -190,7 +187,7 @@ pub fn rolled_back(
         let mark = if volume.is_unfinished() { MIXTURE } else { "" };
         let name = format!("{mark}before-rollback-{}", volume.spec.layer.0);
         let replaced = add(&mut volume, &name, token.stamp, unix_time).map_err(or_purge)?;
-        trash::put_snapshot(replaced, unix_time, keep_seconds);
+        put_snapshot(replaced, unix_time, keep_seconds);
     }
     let below = snapshot.layers.clone();
     layers::start_layer(map, &mut volume, below);
@@ -351,7 +348,7 @@ fn describe_with(
         unix_time: snapshot.unix_time,
         state,
         instant: if let SnapshotKind::Joint(id) = *snapshot.kind { Some(id) } else { None },
-        owner: schedules::owner_of(snapshot).map(String::from),
+        owner: owner_of(snapshot).map(String::from),
         clones: readers()
             .filter(|it| it.trashed.is_none())
             .take(MOST_CLONES_NAMED)
@@ -382,4 +379,15 @@ fn check_gone(map: &Mirror, name: &SnapshotName, id: u64) -> Result<Step<()>, Er
 
 fn id_of((volume, snapshot): Found) -> u64 {
     volume.snapshot_number(snapshot)
+}
+
+/// For its caller to save.
+pub fn put_snapshot(snapshot: &mut Snapshot, deleted_at: u64, keep_seconds: u64) {
+    let hidden = format!("_trash.{}", snapshot.top().0);
+    let name = std::mem::replace(&mut snapshot.name, hidden);
+    *snapshot.trashed = Some(Box::new(Trashed::new(name, deleted_at, keep_seconds)));
+}
+
+pub fn owner_of(snapshot: &Snapshot) -> Option<&str> {
+    if *snapshot.kind == SnapshotKind::Scheduled { Some(OWNER) } else { snapshot.owner.as_deref() }
 }

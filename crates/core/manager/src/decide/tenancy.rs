@@ -6,7 +6,7 @@ use holdfast_block::VolumeId;
 use holdfast_format::Release;
 use holdfast_map::GatewayId;
 
-use super::{Step, checks, lookup, projects, sets, volumes};
+use super::{Step, checks, lookup, projects, sets, states};
 use crate::api::{Error, ErrorKind, Labels, Listing, PAGE_ITEMS, VolumeSettings};
 use crate::fleet::View;
 use crate::mirror::{MIXED_LABEL, Record, Tenancy, VolumeRecord};
@@ -163,7 +163,7 @@ pub fn chosen<'a>(
                 .as_ref()
                 .is_none_or(|it| volume.spec.name.contains(it) || id == Some(volume.spec.id))
             && gateway.is_none_or(|it| volume.attachments.at(it).is_some())
-            && listing.state.is_none_or(|it| volumes::state(view, volume).0 == it)
+            && listing.state.is_none_or(|it| states::of(view, volume).0 == it)
     }))
 }
 

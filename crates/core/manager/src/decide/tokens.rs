@@ -45,6 +45,10 @@ pub fn reused(token: u64) -> Error {
     ))
 }
 
+pub fn rollback_token(token: u64, snapshot: &str, id: Option<u64>, purges: bool) -> Token {
+    Token::new(token, &(snapshot, id, purges))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

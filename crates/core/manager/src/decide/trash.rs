@@ -9,7 +9,6 @@ use holdfast_block::{Layers, VolumeId};
 use holdfast_format::Release;
 use holdfast_wire::catalog::Subject;
 
-use super::lookup::Found;
 use super::{Step, checks, layers, lookup, names, projects, snapshots, tenancy, usage, volumes};
 use crate::api::{Error, ErrorKind, PAGE_ITEMS, Response, TrashInfo, TrashListing, TrashRequest};
 use crate::fleet::View;
@@ -84,7 +83,7 @@ pub fn put(
     } else {
         map.project_of(volume).trash_seconds
     };
-    if keep_seconds == 0 && !has_clones(map, volume) {
+    if keep_seconds == 0 && !lookup::has_clones(map, volume) {
         return Ok(erase(map, volume).and(keep_deposed(map, volume)?));
     }
     if let Some(edit) = end_exports(map, volume) {
@@ -152,22 +151,6 @@ pub fn keep_deposed(map: &Mirror, volume: &VolumeRecord) -> Result<Edit, Error> 
     Ok(map.put(list.record(orphans)))
 }
 
-/// Until its groups have shut it out, a purged clone's old gateway could still read through it, so that counts.
-pub fn is_needed(map: &Mirror, (volume, snapshot): Found) -> bool {
-    map.readers_of((volume.spec.id, snapshot.top())).next().is_some()
-}
-
-pub fn has_clones(map: &Mirror, volume: &VolumeRecord) -> bool {
-    volume.history.snapshots.iter().any(|snapshot| is_needed(map, (volume, snapshot)))
-}
-
-/// For its caller to save.
-pub fn put_snapshot(snapshot: &mut Snapshot, deleted_at: u64, keep_seconds: u64) {
-    let hidden = format!("_trash.{}", snapshot.top().0);
-    let name = std::mem::replace(&mut snapshot.name, hidden);
-    *snapshot.trashed = Some(Box::new(Trashed::new(name, deleted_at, keep_seconds)));
-}
-
 /// Otherwise an undelete may be waiting to be saved, or lie on drives that a rebuild of the map did not read.
 /// None can follow a purge.
 pub fn is_settled(map: &Mirror, volume: &VolumeRecord) -> bool {
@@ -210,16 +193,16 @@ fn purge_on_request(map: &Mirror, id: TrashId) -> Result<Step<()>, Error> {
 pub fn purge(map: &Mirror, id: TrashId) -> Option<Edit> {
     let (volume, trashed) = map.trashed(id)?;
     if let Some(snapshot) = id.snapshot.and_then(|top| volume.history.snapshot_at(top)) {
-        if !is_needed(map, (volume, snapshot)) {
+        if !lookup::is_needed(map, (volume, snapshot)) {
             return Some(layers::save(map, snapshots::without(map, volume.clone(), snapshot)));
         }
         let end = |it: &mut Snapshot| it.trashed.iter_mut().for_each(|it| it.keep_seconds = 0);
         return (!trashed.is_purged())
             .then(|| layers::save(map, snapshots::with(volume, snapshot, end)));
-    } else if !has_clones(map, volume) {
+    } else if !lookup::has_clones(map, volume) {
         return Some(erase(map, volume));
     }
-    let is_spare = |it: &&Snapshot| !is_needed(map, (volume, it));
+    let is_spare = |it: &&Snapshot| !lookup::is_needed(map, (volume, it));
     let spare = Vec::from_iter(volume.history.snapshots.iter().filter(is_spare));
     if trashed.is_purged() && spare.is_empty() && volume.spec.below.is_empty() {
         return None;

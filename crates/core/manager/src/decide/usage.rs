@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{BLOCK_BYTES, LayerId, Layers};
 
-use super::{layers, trash};
+use super::{layers, lookup};
 use crate::COPIES;
 use crate::api::{Duty, VolumeUse};
 use crate::fleet::View;
@@ -26,11 +26,11 @@ pub fn used_bytes(view: View, volume: &VolumeRecord) -> Option<u64> {
 
 /// All but what its clones read.
 pub fn freeable_bytes(view: View, volume: &VolumeRecord) -> Option<u64> {
-    if !trash::has_clones(view.map, volume) {
+    if !lookup::has_clones(view.map, volume) {
         return used_bytes(view, volume);
     }
     let needed =
-        volume.history.snapshots.iter().filter(|it| trash::is_needed(view.map, (volume, it)));
+        volume.history.snapshots.iter().filter(|it| lookup::is_needed(view.map, (volume, it)));
     let needed = Layers::union(needed.map(|it| &it.layers));
     let layers = Contents::of(view, volume)?.layers.into_iter();
     Some(bytes(layers.filter(|(layer, _)| !needed.contains(*layer)).map(|(_, it)| it.data).sum()))

@@ -10,10 +10,12 @@ use holdfast_map::{Attachments, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
 use super::tokens::Token;
-use super::{Step, attachments, checks, layers, lookup, loss, names, projects, tenancy, usage};
+use super::{
+    Step, attachments, checks, layers, lookup, loss, names, projects, states, tenancy, usage,
+};
 use crate::Config;
 use crate::api::{
-    Charge, DEFAULT_PROJECT, Error, ErrorKind, NewLimits, NewVolume, Use, VolumeInfo, VolumeState,
+    Charge, DEFAULT_PROJECT, Error, ErrorKind, NewLimits, NewVolume, Use, VolumeInfo,
 };
 use crate::etcd::Revision;
 use crate::fleet::View;
@@ -180,7 +182,7 @@ pub fn made_before<'a>(
         Some(volume)
             if volume.tenancy.project != project || !token.is_repeat_of(&[volume.token])? =>
         {
-            Err(name_is_taken(name))
+            Err(names::name_is_taken(name))
         }
         Some(made) => Ok(Some(made)),
         None => check_unspent(map, project, token, seen).map(|()| None),
@@ -211,11 +213,6 @@ fn check_unspent(
     Err(ErrorKind::Conflict.because(format!(
         "this token has made the volume {id} already, which {fate}; draw a new token for another"
     )))
-}
-
-pub fn name_is_taken(name: &str) -> Error {
-    ErrorKind::Conflict
-        .because(format!("a volume named {name:?} already exists; choose another name"))
 }
 
 /// `entropy` is the manager's own and fresh for each call. A caller's token would not do, because
@@ -266,7 +263,7 @@ pub fn resize<'a>(view: View<'a>, name: &str, size_bytes: u64, token: Option<u64
 
 /// A destination's QEMU learns the size once, as it starts.
 fn check_no_migration(view: View, volume: &VolumeRecord) -> Result<(), Error> {
-    let is_within_host = state(view, volume).1.is_some_and(|it| *it.has_two_machines);
+    let is_within_host = states::of(view, volume).1.is_some_and(|it| *it.has_two_machines);
     if volume.attachments.is_migrating() || is_within_host {
         return Err(ErrorKind::Conflict.because(format!(
             "the guest of {} is migrating, and its destination would keep the old size. Try again once \
@@ -338,7 +335,7 @@ pub fn purged(map: &Mirror, id: VolumeId, group: GroupId) -> Option<Edit> {
 pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
     let spec = &volume.spec;
     let gateway = view.map.gateway_of(volume).map(|gateway| &gateway.info);
-    let (state, report) = state(view, volume);
+    let (state, report) = states::of(view, volume);
     let live = attachments::live(view, volume);
     VolumeInfo {
         id: spec.id,
@@ -397,35 +394,6 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         attached_to_flatten: view.map.errand_of(volume) == Some(&Work::Detach),
         merging: layers::is_merging(volume),
     }
-}
-
-/// The volume's state, and its gateway's report of this generation.
-pub fn state<'a>(
-    view: View<'a>,
-    volume: &VolumeRecord,
-) -> (VolumeState, Option<&'a control::VolumeReport>) {
-    if !volume.is_attached() {
-        return (VolumeState::Detached, None);
-    }
-    let report = (view.map.lane_of(volume))
-        .and_then(|lane| view.lane(lane)?.get(&volume.spec.id))
-        .filter(|report| report.generation == volume.generation);
-    let sized = report.is_some_and(|report| report.size_bytes >= volume.spec.size_bytes);
-    let state = match report.map(|report| &report.state) {
-        Some(control::VolumeState::Failed(_)) => VolumeState::Failed,
-        _ if volume.attachments.leaving.is_some() => VolumeState::Detaching,
-        Some(control::VolumeState::Waiting | control::VolumeState::Doubted) if sized => {
-            VolumeState::Waiting
-        }
-        Some(
-            control::VolumeState::Serving
-            | control::VolumeState::ShortOfMemory
-            | control::VolumeState::StoppedForSpace
-            | control::VolumeState::QueueBroken(_),
-        ) if sized => VolumeState::Serving,
-        _ => VolumeState::Unconfirmed,
-    };
-    (state, report)
 }
 
 fn check_size(bytes: u64) -> Result<(), Error> {

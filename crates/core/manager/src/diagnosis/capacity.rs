@@ -11,7 +11,7 @@ use holdfast_wire::control::Headroom;
 use super::some;
 use crate::COPIES;
 use crate::api::Status;
-use crate::decide::balance::FULLEST;
+use crate::decide::placement::FULLEST;
 use crate::decide::placement::Placer;
 use crate::fleet::View;
 

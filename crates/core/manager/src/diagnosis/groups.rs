@@ -11,7 +11,7 @@ use crate::COPIES;
 use crate::api::{DriveCondition, GroupCounts, Status};
 use crate::decide::loss::{self, Doubt};
 use crate::decide::placement::Placer;
-use crate::decide::{affected, erasure, outages, rebuild};
+use crate::decide::{affected, erasure, outages, placement, rebuild};
 use crate::fleet::View;
 
 /// The worst first.
@@ -146,7 +146,8 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     let is_left_alone = |drive| view.copy(group, drive) == Some(&CopyState::LeftAlone);
     if group.members.iter().any(|member| is_left_alone(member.drive)) {
         let others = group.members.iter().map(|member| member.drive);
-        let racks = rebuild::racks(view, others.filter(|&it| view.is_up(it) && !is_left_alone(it)));
+        let racks =
+            placement::racks(view, others.filter(|&it| view.is_up(it) && !is_left_alone(it)));
         let can_rebuild =
             racks.len() >= COPIES || placer.best_with_room(&racks, group.id).is_some();
         return if can_rebuild {
@@ -159,7 +160,7 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
     let catching_up = || up().filter(|&drive| !group.counts(drive) && !is_excused(&drive));
     let excused = group.members.iter().map(|member| member.drive).filter(is_excused);
-    let racks = rebuild::racks(view, up().chain(excused));
+    let racks = placement::racks(view, up().chain(excused));
     if racks.len() < COPIES {
         let Some(drive) = placer.best_with_room(&racks, group.id) else {
             return Verdict::NowhereToRebuild;

@@ -24,7 +24,6 @@ mod witnesses;
 
 use holdfast_map::GroupRecord;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt::Display;
 
 use holdfast_wire::control;
 
@@ -36,13 +35,12 @@ use crate::decide::attachments::gateways;
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
 use crate::decide::quorum::Quorum;
-use crate::decide::{affected, erasure, lookup, trash, volumes};
+use crate::decide::{affected, erasure, lookup, states};
 use crate::fleet::View;
 use crate::mirror::{Refusal, Trashed};
+pub use crate::wording::some;
 use crate::{COPIES, Config};
 
-/// A sentence names this many things, and counts the rest.
-const MOST_NAMED: usize = 6;
 /// Some are about one volume each.
 const MOST_PROBLEMS: usize = 1000;
 
@@ -58,7 +56,7 @@ pub fn status(
     let trashed =
         || map.trash.iter().filter(|it| it.snapshot.is_none()).filter_map(|&it| map.trashed(it));
     let is_about_to_go =
-        |(volume, it): &(&_, &Trashed)| it.is_purged() && !trash::has_clones(map, volume);
+        |(volume, it): &(&_, &Trashed)| it.is_purged() && !lookup::has_clones(map, volume);
     let mut status = Status {
         revision: map.revision,
         map_current: current,
@@ -190,7 +188,7 @@ fn examine_volumes(view: View, status: &mut Status) {
     for volume in view.map.volumes_by_name() {
         let name = &volume.spec.name;
         status.provisioned_bytes = status.provisioned_bytes.saturating_add(volume.spec.size_bytes);
-        let (state, report) = volumes::state(view, volume);
+        let (state, report) = states::of(view, volume);
         status.attached_volumes += usize::from(state != VolumeState::Detached);
         if let Some(control::VolumeState::Failed(why)) = report.map(|report| &report.state) {
             failed.entry(why).or_default().push(name);
@@ -241,16 +239,6 @@ fn examine_catalogs(view: View, status: &mut Status) {
             "Wait. It is repaired from another copy, or else its records are saved again from etcd, \
              which needs their groups to serve.",
         );
-    }
-}
-
-/// `group g1`, `groups g1, g2`, or `groups g1, ... and 94 more`.
-pub fn some(noun: &str, things: &[impl Display]) -> String {
-    let named: Vec<_> = things.iter().take(MOST_NAMED).map(ToString::to_string).collect();
-    let text = format!("{noun}{} {}", if things.len() == 1 { "" } else { "s" }, named.join(", "));
-    match things.len() - named.len() {
-        0 => text,
-        more => format!("{text} and {more} more"),
     }
 }
 

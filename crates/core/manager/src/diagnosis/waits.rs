@@ -16,7 +16,7 @@ use holdfast_wire::traffic::VolumeTraffic;
 use super::attachments::{awaited_by_destination, awaited_by_handover};
 use super::some;
 use crate::api::{DriveCondition, Status, VolumeState};
-use crate::decide::{affected, lookup, volumes};
+use crate::decide::{affected, lookup, states};
 use crate::fleet::View;
 use crate::mirror::VolumeRecord;
 
@@ -68,7 +68,7 @@ pub fn examine(view: View, status: &mut Status) {
 
 fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item = String> {
     let gateway = || gateway(view, volume);
-    let of_gateway = match volumes::state(view, volume) {
+    let of_gateway = match states::of(view, volume) {
         (VolumeState::Detaching, Some(report)) if report.clients > 0 => {
             Some(format!("the guests on {} to stop, before a detach", gateway()))
         }
@@ -167,17 +167,17 @@ fn is_throttled(view: View, volume: &VolumeRecord, traffic: &VolumeTraffic) -> b
 }
 
 fn is_short_of_memory(view: View, volume: &VolumeRecord) -> bool {
-    let (_, report) = volumes::state(view, volume);
+    let (_, report) = states::of(view, volume);
     report.is_some_and(|it| it.state == control::VolumeState::ShortOfMemory)
 }
 
 fn is_stopped_for_space(view: View, volume: &VolumeRecord) -> bool {
-    let (_, report) = volumes::state(view, volume);
+    let (_, report) = states::of(view, volume);
     report.is_some_and(|it| it.state == control::VolumeState::StoppedForSpace)
 }
 
 fn is_doubted(view: View, volume: &VolumeRecord) -> bool {
-    let (_, report) = volumes::state(view, volume);
+    let (_, report) = states::of(view, volume);
     report.is_some_and(|it| it.state == control::VolumeState::Doubted)
 }
 

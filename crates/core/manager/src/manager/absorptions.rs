@@ -17,8 +17,8 @@ use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{DriveReport, Headroom};
 
 use crate::decide::layers;
+use crate::decide::states;
 use crate::decide::usage::{Contents, PROMISED_PERCENT};
-use crate::decide::volumes;
 use crate::fleet::View;
 use crate::mirror::{Edit, VolumeRecord};
 
@@ -106,7 +106,7 @@ impl Absorptions {
             let (id, (left, hidden)) = (volume.spec.id, contents.left_by_deleted_snapshots());
             let hides = |parts| hidden >= LEAST_HIDDEN_BYTES.max(left / parts);
             let rests = !volume.is_attached()
-                || volumes::state(view, volume).1.is_some_and(|it| !it.is_writing);
+                || states::of(view, volume).1.is_some_and(|it| !it.is_writing);
             if hides(PARTS_WHILE_WRITTEN) {
                 self.due.insert(id, volume.spec.layer);
             } else if rests && hides(PARTS_AT_REST) && !self.rested.contains_key(&id) {

@@ -9,14 +9,14 @@ use std::time::Duration;
 use holdfast_block::{LayerId, Time, VolumeId};
 use holdfast_wire::catalog::Subject;
 
-use crate::decide::{joint, schedules, sets};
+use crate::decide::{lookup, schedules, sets};
 use crate::fleet::View;
 use crate::mirror::{Edit, VolumeRecord};
 use crate::{Config, diagnosis};
 
 const PERIOD: Duration = Duration::from_millis(250);
 const LOOKED_AT_ONCE: usize = 1024;
-const CHANGED_AT_ONCE: usize = joint::MOST_VOLUMES;
+const CHANGED_AT_ONCE: usize = lookup::MOST_VOLUMES;
 
 #[derive(Default)]
 pub struct Scheduler {

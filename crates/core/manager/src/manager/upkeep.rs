@@ -21,7 +21,7 @@ use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::{self, Need};
 use crate::decide::founding::Plan;
 use crate::decide::standbys::Candidates;
-use crate::decide::{elections, erasure, limps, notices, rebuild};
+use crate::decide::{elections, erasure, limps, notices, placement, rebuild};
 use crate::etcd::{Priority, Revision};
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Mirror, Record, is_elective, shuffle};
@@ -208,7 +208,7 @@ impl Manager {
                 Some(next) => batch.push(self.map.put(Record::Group(view.succeed(next)))),
                 None => {}
             }
-            if steady.len() == balance::MOST_AT_ONCE {
+            if steady.len() == placement::MOST_AT_ONCE {
                 break;
             }
         }

@@ -9,8 +9,9 @@ use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, ServerId};
 use rustc_hash::FxHashMap;
 
-use super::{MOST_AT_ONCE, is_calm};
+use super::scales::is_calm;
 use crate::COPIES;
+use crate::decide::placement::MOST_AT_ONCE;
 use crate::fleet::View;
 
 /// A drive should lead a third of its groups, give or take this share of that, or less than one.

@@ -10,15 +10,11 @@ mod scales;
 
 use holdfast_map::GroupRecord;
 
-pub use self::scales::{FULLEST, group_sizes, levels};
 use self::scales::{Measure, Scales};
 use super::copysets::Copysets;
 use super::{erasure, founding};
 use crate::Config;
 use crate::fleet::View;
-
-/// They go in one swap, which etcd limits.
-pub const MOST_AT_ONCE: usize = 100;
 
 /// The most pressing thing to do. The records are the groups' next.
 pub enum Need {
@@ -79,13 +75,4 @@ pub fn need(view: View, config: &Config) -> Need {
         (true, true) => Need::Patience,
         (true, false) => Need::Nothing,
     }
-}
-
-/// Whether a group is calm enough to be given work that can wait.
-fn is_calm(view: View, group: &GroupRecord) -> bool {
-    group.moving.is_none()
-        && group.members.len() == crate::COPIES
-        && group.excused.is_empty()
-        && group.members.iter().all(|member| view.is_up(member.drive))
-        && view.is_serving(group)
 }

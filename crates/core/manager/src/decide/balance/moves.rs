@@ -10,8 +10,8 @@ use std::time::Duration;
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Relocation};
 
-use super::scales::{Measure, Pan, Scales};
-use super::{MOST_AT_ONCE, is_calm};
+use super::scales::{Measure, Pan, Scales, is_calm};
+use crate::decide::placement::MOST_AT_ONCE;
 use crate::mirror::shuffle;
 
 /// A group is light if it has less than this share of the mean group's data.

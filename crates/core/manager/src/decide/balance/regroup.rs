@@ -21,11 +21,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, Relocation};
 
-use super::MOST_AT_ONCE;
 use super::moves::Round;
 use super::scales::{Measure, Pan, Scales};
 use crate::COPIES;
 use crate::decide::copysets::{Copyset, Copysets};
+use crate::decide::placement::MOST_AT_ONCE;
 use crate::mirror::shuffle;
 
 /// How many of the fullest and of the emptiest copysets are tried as the other end of a move.

@@ -9,11 +9,9 @@ use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, Relocation};
 
 use crate::api::Duty;
-use crate::decide::placement::room_for_copies;
+use crate::decide::placement::{group_sizes, levels, room_for_copies};
 use crate::fleet::View;
 
-/// No move or rebuild takes a drive beyond this share of its capacity.
-pub const FULLEST: f64 = 0.9;
 /// A drive's data may differ from its target by the larger of these shares: of that target, and of
 /// its capacity.
 const DATA_TOLERANCE: (f64, f64) = (0.05, 0.01);
@@ -203,31 +201,11 @@ fn pan<'a>(view: View<'a>, sizes: &[f64], drive: DriveId) -> Option<Pan<'a>> {
     })
 }
 
-/// In blocks, by group number: the most that any copy reports.
-pub fn group_sizes(view: View) -> Vec<f64> {
-    let mut sizes = vec![0.0f64; view.map.next_group().0 as usize];
-    let bays = view.reports().flat_map(|(_, report)| &report.drives);
-    for copy in bays.flat_map(|bay| &bay.copies) {
-        if let Some(size) = sizes.get_mut(copy.group.0 as usize) {
-            *size = size.max(copy.blocks as f64);
-        }
-    }
-    sizes
-}
-
-/// How full each rack is if `total` is shared by capacity, except that none gets over `one_copy`.
-pub fn levels<'a>(
-    capacities: &BTreeMap<&'a str, f64>,
-    mut total: f64,
-    one_copy: f64,
-) -> BTreeMap<&'a str, f64> {
-    let mut racks: Vec<_> = capacities.iter().map(|(&rack, &capacity)| (rack, capacity)).collect();
-    racks.sort_by(|a, b| b.1.total_cmp(&a.1));
-    let mut unfilled: f64 = capacities.values().sum();
-    let fill = |(rack, capacity): (&'a str, f64)| {
-        let share = (total * capacity / unfilled).min(one_copy);
-        (total, unfilled) = (total - share, unfilled - capacity);
-        (rack, share / capacity)
-    };
-    racks.into_iter().map(fill).collect()
+/// Whether a group is calm enough to be given work that can wait.
+pub fn is_calm(view: View, group: &GroupRecord) -> bool {
+    group.moving.is_none()
+        && group.members.len() == crate::COPIES
+        && group.excused.is_empty()
+        && group.members.iter().all(|member| view.is_up(member.drive))
+        && view.is_serving(group)
 }

@@ -5,8 +5,8 @@
 
 use holdfast_map::{Attachment, AttachmentId, GatewayId};
 
-use super::{Aim, JobId};
 use crate::api::{Error, ErrorKind, NewJob, SnapshotName};
+use crate::decide::job_ids::{Aim, JobId};
 use crate::decide::{Step, attachments, checks, clones, layers, lookup, names, snapshots, trash};
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Mirror, VolumeRecord, Work};

@@ -2,9 +2,7 @@
 //!
 //! Invariant: a step and a cancellation change the same record, so only one of them takes effect.
 
-mod endings;
 mod errands;
-mod id;
 mod progress;
 
 use std::ops::Bound;
@@ -12,10 +10,9 @@ use std::ops::Bound;
 use holdfast_block::VolumeId;
 use holdfast_format::Release;
 
-pub use self::endings::note_endings;
-pub use self::id::{Aim, JobId};
 use self::progress::describe;
-use super::{Step, checks, clones, erasure, notices, projects};
+pub use super::job_ids::{Aim, JobId};
+use super::{Step, checks, clones, erasure, notices, projects, slots};
 use crate::api::{
     Error, ErrorKind, JobInfo, JobListing, JobRequest, JobState, PAGE_ITEMS, Response,
 };
@@ -116,7 +113,7 @@ fn cancel(view: View, id: &JobId) -> Result<Step<()>, Error> {
     let refuse = |why| Err(ErrorKind::Conflict.because(format!("{id} cannot be cancelled: {why}")));
     // A misspelt name must not pass for a job that has been stopped.
     if let JobId::Drain(scope) | JobId::Remove(scope) = id {
-        notices::find(view, &scope.place())?;
+        slots::find(view, &scope.place())?;
     }
     if describe(view, id).state != JobState::Running {
         return Ok(Step::Done(()));

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, VolumeId};
 
-use super::{Aim, JobId, endings};
 use crate::api::{JobInfo, JobState};
-use crate::decide::{erasure, lookup, names};
+use crate::decide::job_ids::{Aim, JobId};
+use crate::decide::{endings, erasure, lookup, names};
 use crate::fleet::View;
 use crate::mirror::{Leftovers, Mirror, Scope, VolumeRecord};
 

@@ -12,7 +12,7 @@ use crate::api::{DEFAULT_PROJECT, Error, ErrorKind, JobRequest, Request, TrashRe
 use crate::decide::attachments::gateways;
 use crate::decide::bars::{self, Bar};
 use crate::decide::jobs::{Aim, JobId};
-use crate::decide::{Step, attachments, confinement, late_calls, trash};
+use crate::decide::{Step, attachments, confinement, late_calls, lookup};
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Locked, Mirror, VolumeRecord};
@@ -26,7 +26,7 @@ impl Call {
             let can_be_saved = |it: &_| map.intents.contains_key(it) && !map.groups.is_empty();
             key.subject().filter(can_be_saved).map(Locked)
         };
-        let is_erasable = |it: &VolumeRecord| !trash::has_clones(map, it);
+        let is_erasable = |it: &VolumeRecord| !lookup::has_clones(map, it);
         match request {
             Request::FinishUpgrade(_) => unsaved(Key::ActiveRelease),
             Request::Revoke { serials } => {

@@ -11,7 +11,7 @@ use holdfast_format::Release;
 use holdfast_map::{Endpoint, GroupRecord};
 use holdfast_wire::control::Headroom;
 
-use crate::decide::{trash, usage, volumes};
+use crate::decide::{states, trash, usage};
 use crate::fleet::View;
 use crate::mirror::{Key, Mirror, TrashId, VolumeRecord};
 
@@ -45,7 +45,7 @@ pub fn projects_held_up_by(view: View<'_>, drive: DriveId) -> BTreeSet<&str> {
     let volumes = writes.flatten().filter_map(|(_, id)| map.volumes.get(id));
     let unreported = groups_on(map, drive).filter(|it| runs_release_2(view, it.primary));
     let written = (unreported.flat_map(|it| map.volumes_in(it.id)).map(|id| &map.volumes[&id]))
-        .filter(|it| volumes::state(view, it).1.is_some_and(|it| it.is_writing));
+        .filter(|it| states::of(view, it).1.is_some_and(|it| it.is_writing));
     volumes.chain(written).map(|it| it.tenancy.project.as_str()).collect()
 }
 

@@ -4,7 +4,7 @@
 
 use twox_hash::XxHash3_64;
 
-use super::{Aim, JobId};
+use super::job_ids::{Aim, JobId};
 use crate::mirror::{Mirror, VolumeRecord};
 
 /// For a record that is about to be written.

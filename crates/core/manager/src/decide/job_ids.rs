@@ -4,7 +4,7 @@ use std::fmt;
 
 use holdfast_block::{DriveId, LayerId, VolumeId};
 
-use crate::decide::snapshots::rollback_token;
+use crate::decide::tokens::rollback_token;
 use crate::mirror::{Scope, Work};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,6 +13,7 @@ mod large_map;
 mod migrations;
 mod simulate;
 mod simulate_fleet;
+mod simulate_overload;
 mod upgrade;
 
 use std::path::PathBuf;
@@ -50,6 +51,8 @@ enum Experiment {
     Simulate(simulate::Simulate),
     /// Count what idling and power cuts cost a fleet of hundreds of servers, in virtual time.
     SimulateFleet(simulate_fleet::SimulateFleet),
+    /// Offer a fleet more than its network carries, in virtual time.
+    SimulateOverload(simulate_overload::SimulateOverload),
 }
 
 impl Experiment {
@@ -64,6 +67,7 @@ impl Experiment {
             Self::Fleet(experiment) => experiment.run(),
             Self::LargeMap(experiment) => experiment.run(),
             Self::Simulate(experiment) => experiment.run(),
+            Self::SimulateOverload(experiment) => experiment.run(),
             Self::SimulateFleet(experiment) => experiment.run(),
         }
     }

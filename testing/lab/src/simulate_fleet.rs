@@ -160,7 +160,7 @@ fn print_staggered_cut(cut: StaggeredCut) {
     );
 }
 
-fn print_costs(costs: &Costs, servers: usize) {
+pub fn print_costs(costs: &Costs, servers: usize) {
     let Costs { name, seconds, longest_wait, connections, dials, .. } = costs;
     println!(
         "{name}: {seconds:.1} s; longest wait {longest_wait:.1?}; {dials} dials, {connections} \
@@ -180,5 +180,6 @@ fn print_costs(costs: &Costs, servers: usize) {
             count.bytes as f64 / 1e3 / server_seconds
         );
     }
+    for (k,c) in &costs.detail { println!("    KIND {name} {k:20} {:>9} {:>8.1} MB", c.messages, c.bytes as f64/1e6); } // TEMP
     println!();
 }

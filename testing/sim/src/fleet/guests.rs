@@ -1,4 +1,4 @@
-//! One guest for each volume, with one request at a time.
+//! One guest for each volume, with one request at a time unless it surges.
 //!
 //! Invariant: every request and answer goes into the guest's history, errors included.
 
@@ -11,11 +11,12 @@ use holdfast_gateway::{
     self as volume, Answer, ClientId, Completion, GuestId, Hello, Lane, Verdict,
 };
 
+use super::surge::Surge;
 use crate::dice::{Dice, millis};
 
 /// One block in each of as many objects, so in every group of the volume.
-const PLACES: usize = 16;
-const OBJECT_BYTES: u64 = 1 << 20;
+pub const PLACES: usize = 16;
+pub const OBJECT_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mood {
@@ -46,6 +47,8 @@ pub struct Guest {
     /// Sent in the present stretch.
     pub flushes: u64,
     pub writes: u64,
+    /// While it has one, that decides what it sends.
+    pub surge: Option<Box<Surge>>,
     client: ClientId,
     /// `None` while its handshake waits.
     pub verdict: Option<Verdict>,
@@ -74,6 +77,7 @@ impl Guest {
             errors: 0,
             flushes: 0,
             writes: 0,
+            surge: None,
             client,
             verdict,
             unanswered: None,
@@ -96,6 +100,11 @@ impl Guest {
 
     /// Returns when it next wants to send something.
     pub fn act(&mut self, now: Time, mood: Mood, lane: &mut Lane, dice: &mut Dice) -> Option<Time> {
+        if let Some(mut surge) = self.surge.take() {
+            let due = surge.act(now, self, lane, dice);
+            self.surge = Some(surge);
+            return due;
+        }
         if self.unanswered.is_some() || mood == Mood::Resting || !self.is_admitted() {
             return None;
         }
@@ -115,6 +124,11 @@ impl Guest {
             }
             _ => Request::Flush,
         };
+        self.unanswered = Some((self.send(now, lane, 0, request), request, now));
+        None
+    }
+
+    pub fn send(&mut self, now: Time, lane: &mut Lane, tag: u64, request: Request) -> OpId {
         let op = self.history.send(now - Time(0), self.connection, request);
         let translated = match request {
             Request::Read(it) => volume::Request::Read { offset: it.offset, length: BLOCK as u32 },
@@ -128,14 +142,11 @@ impl Guest {
         };
         self.flushes += u64::from(request == Request::Flush);
         self.writes += u64::from(request.modifies());
-        self.unanswered = Some((op, request, now));
-        lane.submit(now, self.client, 0, translated);
-        None
+        lane.submit(now, self.client, tag, translated);
+        op
     }
 
-    pub fn handle(&mut self, now: Time, mood: Mood, done: Completion, dice: &mut Dice) {
-        let (op, request, since) = self.unanswered.take().expect("answered only once");
-        self.longest_wait = self.longest_wait.max(now - since);
+    pub fn record(&mut self, now: Time, op: OpId, done: Completion) {
         match done.result {
             Ok(Answer::Data(data)) => self.history.returned(now - Time(0), op, &data.joined()),
             Ok(_) => self.history.succeeded(now - Time(0), op),
@@ -144,6 +155,17 @@ impl Guest {
                 self.history.failed(now - Time(0), op);
             }
         }
+    }
+
+    pub fn handle(&mut self, now: Time, mood: Mood, done: Completion, dice: &mut Dice) {
+        if let Some(mut surge) = self.surge.take() {
+            surge.handle(now, self, done);
+            (self.surge, self.due) = (Some(surge), now);
+            return;
+        }
+        let (op, request, since) = self.unanswered.take().expect("answered only once");
+        self.longest_wait = self.longest_wait.max(now - since);
+        self.record(now, op, done);
         if request == Request::Flush {
             self.flushed = since;
         }

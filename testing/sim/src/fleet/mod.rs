@@ -4,15 +4,19 @@
 //! Invariant: the cores are the ones that ship, with their default settings, and they take no time.
 //! So a run counts messages and shows how long the protocol waits, but says nothing of CPU.
 
+mod congestion;
 mod costs;
 mod etcd;
 mod guests;
 mod limps;
 mod network;
 mod overload;
+mod queue;
 mod returns;
 mod staggered;
 mod step;
+mod surge;
+mod tcp;
 mod uneven;
 mod world;
 
@@ -23,7 +27,9 @@ use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_checker::{Limits, Scope, Verdict, judge};
 use holdfast_manager::api::{Attach, NewVolume, Request, Response, Status};
 
+pub use self::congestion::{Congested, Congestion};
 pub use self::costs::Costs;
+pub use self::queue::Capacity;
 use self::guests::{Guest, Mood};
 pub use self::limps::Limping;
 pub use self::staggered::StaggeredCut;

@@ -1,4 +1,4 @@
-//! A network with one latency and no limit but its ports', and TCP's ways of failing.
+//! A network with one latency and no limit but its ports' or its queues', and TCP's ways of failing.
 //!
 //! Invariant: whoever loses a message is told later that the link went down, and is told so before
 //! it hears from a later life of the same peer.
@@ -8,11 +8,19 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
-use holdfast_wire::Outgoing;
+use holdfast_wire::control::ToManager;
+use holdfast_wire::{Message, Outgoing};
 
-use super::world::{Event, STEP, World};
-use crate::dice::millis;
+use super::costs::bytes_of;
+use super::world::{Event, MANAGERS, STEP, World};
+use crate::dice::{micros, millis};
 use crate::world::{Input, Pid};
+
+/// The transport's limits.
+pub const DIAL_LIMIT: Duration = millis(500);
+pub const UNACKNOWLEDGED_LIMIT: Duration = millis(1500);
+/// What a manager is assumed to take for a message, for each of its bytes, and for each proposal in it.
+const MANAGER_TIMES: [Duration; 3] = [micros(10), Duration::from_nanos(30), micros(100)];
 
 /// Between two processes, the lower first.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,12 +76,15 @@ impl World {
             Entry::Vacant(place) => (place.insert(fresh), true),
         };
         self.costs.dials += u64::from(is_new);
-        self.costs.count(&message);
+        let bytes = bytes_of(&message);
+        self.costs.count(&message, bytes);
         if connection.lives == lives && !connection.is_doomed && is_up {
-            self.deliver(from, to, Input::Message(from, message));
+            match (self.tcp.queues.is_empty(), *connection) {
+                (true, _) => self.deliver(from, to, Input::Message(from, message)),
+                (false, it) => self.write(((from, to), it, is_new), message, bytes),
+            }
         } else if !std::mem::replace(&mut connection.is_doomed, true) {
-            // The transport's limits for a dial and for unacknowledged data.
-            let silence = if is_new { millis(500) } else { millis(1500) };
+            let silence = if is_new { DIAL_LIMIT } else { UNACKNOWLEDGED_LIMIT };
             let delay = if is_up { STEP * 2 } else { silence };
             self.event_queue.push(self.now + delay, Event::Reset(from, to, *connection));
         }
@@ -85,6 +96,38 @@ impl World {
         match self.processes[from].limp.delay + queued {
             Duration::ZERO => self.in_flight.push((to, input)),
             delay => self.event_queue.push(self.now + delay, Event::Arrival(to, Box::new(input))),
+        }
+    }
+
+    pub(super) fn arrive(&mut self, to: Pid, input: Input) {
+        match &input {
+            Input::Message(_, message) if to < MANAGERS && self.managers_take_time => {
+                let proposals = match message {
+                    Message::ToManager(ToManager::Propose(all)) => all.len() as u32,
+                    _ => 0,
+                };
+                let [each, byte, proposal] = MANAGER_TIMES;
+                let work = each + byte * bytes_of(message) as u32 + proposal * proposals;
+                let busy_until = &mut self.processes[to].busy_until;
+                *busy_until = self.now.max(*busy_until) + work;
+                self.costs.managers_time += work;
+                self.event_queue.push(*busy_until, Event::Arrival(to, Box::new(input)));
+            }
+            _ => self.give(to, input),
+        }
+    }
+
+    /// Whether the receiver is still in the life that the connection was made with.
+    pub(super) fn is_current(&self, (from, to): (Pid, Pid), connection: Connection) -> bool {
+        self.processes[to].life() == connection.lives[usize::from(to > from)]
+    }
+
+    /// Both ends learn of it.
+    pub(super) fn break_off(&mut self, (from, to): (Pid, Pid), connection: Connection) {
+        self.costs.connections_broken += 1;
+        self.reset(from, to, connection);
+        if self.is_current((from, to), connection) {
+            self.arrive(to, Input::LinkDown(from));
         }
     }
 

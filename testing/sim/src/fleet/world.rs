@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use super::etcd::Etcd;
 use super::guests::{Guest, Mood};
 use super::network::{Connection, Port};
+use super::tcp::{Tcp, TcpEvent};
 use super::{Costs, Fleet};
 use crate::dice::{Dice, micros};
 use crate::world::{CLUSTER, Core, EventQueue, Input, Limp, Pid};
@@ -34,6 +35,7 @@ pub enum Event {
     Reset(Pid, Pid, Connection),
     /// What a limp has delayed.
     Arrival(Pid, Box<Input>),
+    Tcp(TcpEvent),
     Etcd((Pid, u32), etcd::Request),
 }
 
@@ -50,6 +52,10 @@ pub struct Process {
     pub limp: Limp,
     /// Its place among the world's, if its network has a limit.
     pub port: Option<usize>,
+    /// Those of [`Tcp::queues`] that its packets pass.
+    pub queues: Vec<usize>,
+    /// When a manager will have dealt with all that has reached it.
+    pub busy_until: Time,
     name: String,
     starts: u32,
 }
@@ -76,6 +82,8 @@ pub struct World {
     pub in_flight: Vec<(Pid, Input)>,
     pub event_queue: EventQueue<Event>,
     pub ports: Vec<Port>,
+    pub tcp: Tcp,
+    pub managers_take_time: bool,
     pub etcd: Etcd,
     pub ready: Vec<Pid>,
     key: ChecksumKey,
@@ -113,6 +121,8 @@ impl World {
             in_flight: Vec::new(),
             event_queue: EventQueue::default(),
             ports: Vec::new(),
+            tcp: Tcp::default(),
+            managers_take_time: false,
             etcd: Etcd::default(),
             ready: Vec::new(),
         };
@@ -151,6 +161,8 @@ impl World {
             wake_at: None,
             limp: Limp::default(),
             port: None,
+            queues: Vec::new(),
+            busy_until: Time(0),
         });
     }
 
@@ -262,10 +274,12 @@ impl World {
                     Event::Wake(_) => {}
                     Event::Reset(own, peer, connection) => self.reset(own, peer, connection),
                     Event::Arrival(pid, input) => self.give(pid, *input),
+                    Event::Tcp(event) => self.handle_tcp(event),
                     Event::Etcd(client, request) => self.serve_etcd(client, request),
                 }
             }
             self.run_ready();
+            self.send_written();
         }
     }
 }

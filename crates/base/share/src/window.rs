@@ -76,7 +76,11 @@ impl Window {
         self.in_flight
     }
 
-    fn is_full(&self) -> bool {
+    pub(crate) fn rests_until(&self) -> Time {
+        self.paused_until
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
         self.in_flight > 0 && self.in_flight as f32 >= self.size
     }
 
@@ -108,8 +112,13 @@ impl Window {
 
     /// Ends a turn that `took` so long in whatever this window guards.
     pub fn finish(&mut self, now: Time, turn: Turn, took: Duration, terms: Terms) {
-        let (taken_at, cost) = (turn.taken_at, turn.cost as f32);
+        let sent = (turn.taken_at, turn.cost);
         self.cancel(now, turn);
+        self.learn(now, sent, took, terms);
+    }
+
+    pub(crate) fn learn(&mut self, now: Time, sent: (Time, u32), took: Duration, terms: Terms) {
+        let (taken_at, cost) = (sent.0, sent.1 as f32);
         self.round.answers += 1;
         self.round.took += took;
         if taken_at >= self.round.began {

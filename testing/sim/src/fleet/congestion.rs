@@ -48,7 +48,7 @@ pub struct Congested {
     pub proposals: BTreeMap<&'static str, u64>,
     /// Answered while the load lasted.
     pub commits: usize,
-    /// The share of the time under load that their data needs of the shared queue.
+    /// The share of the time under load that the answered writes' data needs of the shared queue.
     pub goodput: Option<f64>,
     /// What the writes that were unanswered at the end of the load need of it.
     pub least_drain: Option<Duration>,
@@ -81,7 +81,7 @@ impl Fleet {
             Ok(())
         })?;
         let commits = story.surges().map(|it| it.commit_waits.len()).sum();
-        let unanswered = story.surges().map(|it| it.unanswered_writes()).sum();
+        let unanswered: usize = story.surges().map(|it| it.unanswered_writes()).sum();
         story.stretch("draining", |story| {
             let end = story.world.now + it.patience;
             while story.world.now < end && !story.surges().all(|it| it.is_idle()) {
@@ -107,13 +107,15 @@ impl Fleet {
         story.verdict()?;
         let need = |writes: usize| Some(it.shared?.time_for(0, writes as u64 * BYTES_OF_A_COMMIT));
         let mut stretch = |name| stretches.remove(name).expect("it was told");
+        let under_load = stretch("under load");
+        let answered = under_load.writes as usize - unanswered;
         Ok(Congested {
             groups,
-            under_load: stretch("under load"),
+            under_load,
             draining: stretch("draining"),
             proposals,
             commits,
-            goodput: need(commits).map(|need| need.div_duration_f64(it.lasts)),
+            goodput: need(answered).map(|need| need.div_duration_f64(it.lasts)),
             least_drain: need(unanswered),
             gateways_stuck,
             failover,

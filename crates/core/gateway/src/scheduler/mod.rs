@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use holdfast_block::{Block, Content, OBJECT_BLOCKS, Time, VolumeId};
 use holdfast_map::ShardId;
-use holdfast_share::{Baseline, Census, Crowd, Line, Terms, Turn, Window, cost_of};
+use holdfast_share::{Baseline, Census, Crowd, Funnel, Line, Rank, Terms, Turn, Window, cost_of};
 use rustc_hash::FxHashMap;
 
 use crate::config::Fairness;
@@ -26,6 +26,12 @@ use path::Path;
 
 /// Prompt work yields only to a longer queue than the rest does, in whatever lane that is.
 const PROMPT_QUEUE: Duration = Duration::from_millis(40);
+/// What the funnels allow for each round trip. A write or a check makes two.
+const COMMON_QUEUE: Duration = Duration::from_millis(25);
+/// What a funnel lets out however late every answer is.
+const LEAST_FUNNEL: u32 = 2 * cost_of(1);
+/// A check has no data, and needs no drive.
+const CHECK_COST: u32 = 1;
 /// Where answers usually take longer than this, the same rate keeps more work outstanding.
 const QUICK_ANSWER: Duration = Duration::from_micros(600);
 /// The same for the latest answers. The lane's gates let no flood delay them so long.
@@ -74,14 +80,17 @@ pub struct Ticket {
     sent_at: Time,
     class: Class,
     cost: u32,
+    rank: Option<Rank>,
     link: Option<(Place, Turn)>,
     lane: Option<(Place, Turn)>,
-    /// The link's gate is filling, so it needs to hear when a write is held.
+    /// The link's gate or the funnel is filling, so it needs to hear when a write is held.
     pub wants_arrival: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
+    /// Its line is called first, or those whom their links call would pass it.
+    Funnel,
     Link(ShardId, Tier),
     /// The lane's own, for each of these classes.
     Busy,
@@ -122,6 +131,7 @@ struct Link {
 
 pub struct Scheduler {
     rules: Fairness,
+    funnels: [(Funnel, Line<VolumeId, RouteUser>); 2],
     busy: [Gate; 2],
     bulk: [Gate; 2],
     /// Until the drives have done.
@@ -149,6 +159,7 @@ impl Scheduler {
     pub fn new(rules: Fairness) -> Self {
         Self {
             rules,
+            funnels: [(); 2].map(|()| (Funnel::new(rules.first_funnel), Line::default())),
             busy: Gate::pair(rules.bulk_window * BUSY_WINDOWS),
             bulk: Gate::pair(rules.bulk_window),
             baselines: Default::default(),
@@ -171,14 +182,27 @@ impl Scheduler {
     fn gate(&mut self, (place, direction): GateId) -> &mut Gate {
         let gates = match place {
             Place::Link(shard, tier) => &mut self.link(shard).gates[tier as usize],
+            Place::Funnel => unreachable!("it has no plain window"),
             Place::Busy => &mut self.busy,
             Place::Bulk => &mut self.bulk,
         };
         &mut gates[direction as usize]
     }
 
+    fn line(&mut self, id: GateId) -> &mut Line<VolumeId, RouteUser> {
+        match id {
+            (Place::Funnel, direction) => &mut self.funnels[direction as usize].1,
+            _ => &mut self.gate(id).line,
+        }
+    }
+
+    fn funnel(&mut self, direction: Direction) -> &mut Funnel {
+        &mut self.funnels[direction as usize].0
+    }
+
     fn opens_at(&self, (place, direction): GateId) -> Time {
         let gates = match place {
+            Place::Funnel => return self.funnels[direction as usize].0.opens_at(),
             Place::Link(shard, tier) => &self.links[&shard].gates[tier as usize],
             Place::Busy => &self.busy,
             Place::Bulk => &self.bulk,
@@ -245,7 +269,8 @@ impl Scheduler {
     }
 
     pub fn holds_back_writes_of(&self, volume: VolumeId) -> bool {
-        self.bulk[Direction::Write as usize].line.has(volume)
+        let write = Direction::Write as usize;
+        self.bulk[write].line.has(volume) || self.funnels[write].1.has(volume)
     }
 
     /// The size to which bulk work is cut, so that several pieces fit its narrowest gate.
@@ -259,6 +284,7 @@ impl Scheduler {
         let mut size = link.map_or(self.rules.first_window, |it| {
             it.gates[Tier::Bulk as usize][direction as usize].window.size()
         });
+        size = size.min(self.funnels[direction as usize].0.window().size());
         if self.is_crowded(now, volume, shard) {
             size = size.min(self.bulk_window(direction) / 2);
         }
@@ -272,30 +298,69 @@ impl Scheduler {
         let link = Place::Link(shard, Tier::of(class));
         let lane = Some(if class == Class::Busy { Place::Busy } else { Place::Bulk })
             .filter(|_| class >= Class::Busy && self.is_crowded(now, volume, Some(shard)));
-        let needed = || [link].into_iter().chain(lane).map(|place| (place, direction));
-        let call = self.called.filter(|&(who, id)| who == sender && needed().any(|it| it == id));
-        for id in needed() {
-            let gate = self.gate(id);
-            if gate.window.opens_at() > now || !(call.is_some() || gate.line.is_empty()) {
-                gate.line.join(volume, sender, since);
-                self.contended.insert(id);
-                return None;
-            }
-        }
-        if let Some((_, id)) = call {
-            let price = if class == Class::Background { BACKGROUND_PRICE } else { 1 };
-            self.gate(id).line.charge(volume, cost * price);
-            self.called = None;
+        let needed = [link].into_iter().chain(lane).chain([Place::Funnel]);
+        let price = if class == Class::Background { BACKGROUND_PRICE } else { 1 };
+        self.link(shard);
+        if !self.admit(now, needed.map(|it| (it, direction)), (volume, sender, since), cost * price) {
+            return None;
         }
         if class.is_heavy() {
             self.floods.note(now, [volume.0, shard.server.0 ^ u64::from(shard.index) << 48]);
         }
         let lane = lane.map(|it| (it, self.gate((it, direction)).window.take(now, cost)));
+        let funnel = self.funnel(direction);
+        let rank = Some(funnel.take(now, cost));
+        let is_filling = |it: &Window| it.in_flight() > it.size() / 2;
+        let is_funnel_filling = is_filling(funnel.window());
         let gate = self.gate((link, direction));
         let link = Some((link, gate.window.take(now, cost)));
-        let wants_arrival = gate.window.in_flight() > gate.window.size() / 2
+        let wants_arrival = is_funnel_filling || is_filling(&gate.window)
             || self.links[&shard].paths[direction as usize].is_congested(now);
-        Some(Ticket { shard, direction, sent_at: now, class, cost, link, lane, wants_arrival })
+        Some(Ticket { shard, direction, sent_at: now, class, cost, rank, link, lane, wants_arrival })
+    }
+
+    /// The same for a check that no write has paid for. It passes only the funnel, before its volume's other work.
+    pub fn try_check(&mut self, now: Time, volume: VolumeId, sender: RouteUser) -> Option<Rank> {
+        let needed = [(Place::Funnel, Direction::Write)].into_iter();
+        let is_admitted = self.admit(now, needed, (volume, sender, Time(0)), cost_of(0));
+        is_admitted.then(|| self.funnel(Direction::Write).take(now, CHECK_COST))
+    }
+
+    /// `took` is `None` if the check will not be answered.
+    pub fn finish_check(&mut self, now: Time, rank: Rank, took: Option<Duration>) {
+        match took {
+            Some(took) => self.time_funnel(now, Direction::Write, rank, took),
+            None => self.funnel(Direction::Write).cancel(now, rank),
+        }
+    }
+
+    fn time_funnel(&mut self, now: Time, direction: Direction, rank: Rank, took: Duration) {
+        let allowed = if direction == Direction::Write { COMMON_QUEUE * 2 } else { COMMON_QUEUE };
+        let terms = Terms { allowed, least: LEAST_FUNNEL as f32, most: f32::MAX };
+        self.funnel(direction).finish(now, rank, took, terms);
+    }
+
+    /// Whether it may pass all these gates. If not, it stands in the line of the first that refuses.
+    fn admit(
+        &mut self,
+        now: Time,
+        needed: impl Iterator<Item = GateId> + Clone,
+        (volume, sender, since): (VolumeId, RouteUser, Time),
+        price: u32,
+    ) -> bool {
+        let call = self.called.filter(|&(who, id)| who == sender && needed.clone().any(|it| it == id));
+        for id in needed {
+            if self.opens_at(id) > now || !(call.is_some() || self.line(id).is_empty()) {
+                self.line(id).join(volume, sender, since);
+                self.contended.insert(id);
+                return false;
+            }
+        }
+        if let Some((_, id)) = call {
+            self.line(id).charge(volume, price);
+            self.called = None;
+        }
+        true
     }
 
     /// The message and its answer have crossed the network. It spent `in_store` at a drive.
@@ -304,6 +369,7 @@ impl Scheduler {
         let Some((place, turn)) = ticket.link.take() else { return };
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
+        ticket.rank.take().into_iter().for_each(|it| self.time_funnel(now, ticket.direction, it, took));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
         let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
         let overload = &mut self.overloads[ticket.direction as usize];
@@ -360,6 +426,9 @@ impl Scheduler {
     pub fn finish(&mut self, now: Time, ticket: Option<Ticket>) {
         let Some(mut ticket) = ticket else { return };
         let took = now - ticket.sent_at;
+        if let Some(rank) = ticket.rank.take() {
+            self.funnel(ticket.direction).pass(now, rank);
+        }
         if ticket.class < Class::Bulk {
             let latest = &mut self.latest[ticket.direction as usize];
             *latest = (*latest * 15 + took) / 16;
@@ -397,7 +466,8 @@ impl Scheduler {
 
     /// Gives up its places, and learns nothing from it.
     pub fn cancel(&mut self, now: Time, ticket: Option<Ticket>) {
-        let Some(Ticket { direction, link, lane, .. }) = ticket else { return };
+        let Some(Ticket { direction, rank, link, lane, .. }) = ticket else { return };
+        rank.into_iter().for_each(|rank| self.funnel(direction).cancel(now, rank));
         for (place, turn) in link.into_iter().chain(lane) {
             self.gate((place, direction)).window.cancel(now, turn);
         }
@@ -407,7 +477,7 @@ impl Scheduler {
     pub fn call_next(&mut self, now: Time) -> Option<RouteUser> {
         self.called = None;
         let id = self.contended.iter().copied().find(|&id| self.opens_at(id) <= now)?;
-        let line = &mut self.gate(id).line;
+        let line = self.line(id);
         let sender = line.call().expect("it is contended");
         if line.is_empty() {
             self.contended.remove(&id);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_share::Baseline;
+use holdfast_share::{Baseline, LONGEST_PATH};
 
 /// The queue that an overloaded path is held to, if the path is short.
 const SHORT_QUEUE: Duration = Duration::from_millis(4);
@@ -14,8 +14,6 @@ const SHORT_QUEUE: Duration = Duration::from_millis(4);
 const LONG_QUEUE: Duration = Duration::from_millis(18);
 /// What any path may have on average. It is far less than any peer's patience.
 const LONGEST_QUEUE: Duration = Duration::from_millis(25);
-/// No path in a data centre is longer. So a queue that never drains is not taken for distance.
-const LONGEST: Duration = Duration::from_millis(20);
 /// A queue stands when it has delayed so many answers in a row, for so long.
 const ANSWERS_IN_A_ROW: u32 = 8;
 const STANDS_AFTER: Duration = Duration::from_millis(100);
@@ -66,7 +64,7 @@ impl Path {
 
     /// What an answer may take with no queue: as far above the usual time as the quickest is below it.
     pub fn distance(&self) -> Duration {
-        (self.baseline.quickest() + self.baseline.spread().unwrap_or_default() * 2).min(LONGEST)
+        (self.baseline.quickest() + self.baseline.spread().unwrap_or_default() * 2).min(LONGEST_PATH)
     }
 
     fn short_queue(&self) -> Duration {

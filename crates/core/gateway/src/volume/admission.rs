@@ -144,7 +144,7 @@ impl Volume {
     /// The scheduler has called that stream.
     pub fn dispatch(&mut self, cx: &mut Context, stripe: usize) {
         if let Some(stream) = self.streams.get_mut(stripe) {
-            stream.dispatch(cx);
+            stream.take_turn(cx);
         }
     }
 }

@@ -1,7 +1,11 @@
 //! Failure detection between shards. But for a ping each minute, only a peer that owes an answer is pinged, so the cost follows
 //! the work and not the number of peers. journal/noticing-silence.md has the reasons for the rules.
 //!
-//! Any peer is given up after a long silence. It is given up after a short one, a few times the
+//! A peer that does not answer is given up after a long silence, which grows steeply when most peers are
+//! late: a full network stops single connections for seconds, and dropping anyone would fill it further.
+//! So a failure is then told by the whole server's silence, towards us and all others.
+//!
+//! It is given up after a short silence, a few times the
 //! longest delay seen lately, if a *roll call* shows that the fault is its own: other servers have
 //! answered a ping that was sent meanwhile, no shard of its server has, and none of them has heard
 //! from that server either.
@@ -27,6 +31,10 @@ use crate::config::Timing;
 
 /// Half the time after which the transport closes a connection that is not used.
 const KEEP_OPEN_EVERY: Duration = Duration::from_secs(60);
+/// Times the common delay, for which one connection may be stopped. TCP doubles its wait at each loss in a row.
+const STALL_MARGIN: u32 = 16;
+/// The same for all of a server's connections at once.
+const SILENCE_MARGIN: u32 = 4;
 /// So that a start is not followed by a wave of handshakes.
 const OPENED_PER_TICK: usize = 8;
 
@@ -208,7 +216,8 @@ impl Links {
         if is_quiet && !link.peer.is_kept_open {
             return false;
         }
-        link.is_refusing = link.down_since.is_some();
+        // A dial that nobody answers takes longer to fail, and its packets may only have been lost.
+        link.is_refusing = link.down_since.is_some_and(|since| now - since < timing.silence);
         if !link.is_refusing {
             link.down_since = Some(now);
             link.ping(now, shard, post);
@@ -282,9 +291,14 @@ impl Links {
         self.common_delay
     }
 
-    /// How long any peer may be silent. It grows when most of them are slow, as in an overload.
+    /// How long a peer that is alive may keep anyone waiting. Every such verdict goes by this.
     pub fn long_silence(&self, timing: &Timing) -> Duration {
-        (self.common_delay * 4).clamp(timing.silence, timing.patience())
+        (self.common_delay * STALL_MARGIN).clamp(timing.silence, timing.silence * STALL_MARGIN)
+    }
+
+    /// How long a peer's server may be heard by nobody.
+    fn total_silence(&self, timing: &Timing) -> Duration {
+        (self.common_delay * SILENCE_MARGIN).clamp(timing.silence, timing.patience())
     }
 
     /// How long to leave a request that has been unanswered for `waited` before repeating it. Where the
@@ -334,11 +348,14 @@ impl Links {
         self.common_delay =
             self.median_delay(now).max(self.tick_delays[0].min(self.tick_delays[1]));
         self.keep_open(now, post);
+        let total_silence = self.total_silence(timing);
+        let is_congested = self.long_silence(timing) > total_silence;
         let owing = self.peers.iter().filter(|(_, link)| link.owed_since.is_some());
         for shard in owing.map(|(&shard, _)| shard).collect::<Vec<_>>() {
             let is_silent = self.is_silent(shard, now, timing);
             let short = self.short_silence(&self.peers[&shard], now, timing);
             let link = self.peers.get_mut(&shard).expect("it was just listed");
+            if is_silent && !link.is_given_up && std::env::var_os("WHY").is_some() { eprintln!("GIVEUP {:?} me {:x} it {:x} owed {:?} heard {:?} others {:?} down {:?} refusing {} short {short:?} common {:?} conn {} rc {:?}", now - Time(0), post.me.server.0 & 0xfff, shard.server.0 & 0xfff, link.owed_for(now), now-link.heard, now-link.heard_by_others, link.down_since.map(|it| now-it), link.is_refusing, self.common_delay, link.is_connected, now - self.roll_call); } // TEMP
             has_given_up |= is_silent && !link.is_given_up;
             link.is_given_up |= is_silent;
             if link.needs_ping(now, short, timing) {
@@ -346,7 +363,11 @@ impl Links {
             }
             // One for a peer that is known to be slow convicts nobody, and only times the others.
             let is_of_use = short < timing.silence || now - self.roll_call >= timing.patience();
-            if is_of_use && link.needs_roll_call(now, short, self.roll_call) {
+            let is_unheard = !link.is_given_up
+                && link.silence(now).min(now - self.roll_call) >= total_silence / 3;
+            if (is_of_use && link.needs_roll_call(now, short, self.roll_call))
+                || (is_congested && is_unheard)
+            {
                 self.call_the_roll(now, timing, post);
             }
         }
@@ -365,7 +386,7 @@ impl Links {
 
     fn median_delay(&self, now: Time) -> Duration {
         let connected = self.peers.values().filter(|link| link.is_connected);
-        let mut peaks: Vec<_> = connected.map(|link| link.delays.get(now)).collect();
+        let mut peaks: Vec<_> = connected.map(|link| link.delay(now)).collect();
         let Some(last) = peaks.len().checked_sub(1) else { return Duration::ZERO };
         *peaks.select_nth_unstable(last / 2).1
     }
@@ -373,8 +394,8 @@ impl Links {
     fn is_silent(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
         let link = &self.peers[&shard];
         let (owed, short) = (link.owed_for(now), self.short_silence(link, now, timing));
-        // A peer that is still talking may only have our question in a queue.
-        let silence = owed.min(now - link.heard.max(link.heard_by_others));
+        let silence = link.silence(now);
+        let redial = timing.redial().max(self.common_delay * STALL_MARGIN);
         let is_abnormal = match (link.is_connected, link.peer.is_follower) {
             (true, _) | (_, false) if link.has_long_been_missed(now, short, timing) => {
                 silence > short / 2
@@ -387,8 +408,9 @@ impl Links {
         };
         // A follower asks after its primary only once a gateway has waited for some time already.
         owed + timing.retry() > self.long_silence(timing)
+            || silence + timing.retry() > self.total_silence(timing)
             || link.is_refusing
-            || link.down_since.is_some_and(|since| now - since >= timing.redial())
+            || link.down_since.is_some_and(|since| now - since >= redial)
             || (is_abnormal
                 && short < timing.silence
                 && now - self.roll_call < owed
@@ -420,6 +442,18 @@ impl Link {
         self.owed_since.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// A peer that is still talking, to anyone, may only have our question in a queue.
+    fn silence(&self, now: Time) -> Duration {
+        self.owed_for(now).min(now - self.heard.max(self.heard_by_others))
+    }
+
+    /// The longest that it has lately taken. An answer that is still to come counts until the peer was
+    /// last heard, so an overload is known before it ends, and a dead peer is not taken for one.
+    fn delay(&self, now: Time) -> Duration {
+        let pinged = self.first_ping.filter(|_| !self.is_given_up);
+        self.delays.get(now).max(pinged.map_or(Duration::ZERO, |at| self.heard - at))
+    }
+
     /// Only these get a roll call, which must not set off a wave of handshakes.
     fn is_in_touch(&self) -> bool {
         self.is_connected && !self.is_given_up
@@ -432,7 +466,8 @@ impl Link {
             None => owed >= (short_silence / 4).min(timing.retry()),
             Some(_) => now - self.pinged >= (owed / 8).clamp(timing.heartbeat, timing.silence),
         };
-        is_due || (self.down_since.is_some() && !self.is_given_up)
+        let is_redialling = self.down_since.is_some_and(|since| now - since <= timing.redial());
+        is_due || (is_redialling && !self.is_given_up)
     }
 
     fn ping(&mut self, now: Time, shard: ShardId, post: &mut Post) {

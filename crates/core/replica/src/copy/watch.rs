@@ -14,7 +14,6 @@ use super::config_proposal::ConfigProposal;
 use super::prepare_round::{Answer, PrepareRound, Question};
 use super::successor::Succession;
 use super::votes::Verdict;
-use crate::Timing;
 use crate::context::{Context, Rare};
 
 #[derive(Default)]
@@ -170,7 +169,8 @@ impl Watch {
 /// Notes a gateway's complaint that it cannot hear the primary. Returns when such complaints began, if
 /// they have lasted. A copy that is not yet counted notes them too, since it soon may be.
 pub fn note_complaint(cx: &mut Context, unheard_for: Duration) -> Option<Time> {
-    let (now, &Timing { heartbeat, silence, .. }) = (cx.now(), cx.timing());
+    let (now, heartbeat) = (cx.now(), cx.timing().heartbeat);
+    let silence = cx.shared.links.long_silence(cx.timing());
     // After a power cut, gateways find the servers again in no particular order.
     if unheard_for < heartbeat * 2 || cx.local.patience.lasts(now) {
         return None;

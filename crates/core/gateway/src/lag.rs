@@ -14,6 +14,8 @@ use crate::config::Timing;
 /// An answer is late after so many of most servers' round trips, and so many of a slower one's.
 const USUAL_MARGIN: u32 = 4;
 const OWN_MARGIN: u32 = 2;
+/// A full network can stop one connection for so many times as long as makes an answer late.
+const STALL_MARGIN: u32 = 4;
 /// One machine that is later than this, while most are not, is at fault and not merely busy.
 const LONGEST_LONE_DELAY: Duration = Duration::from_millis(200);
 
@@ -48,7 +50,7 @@ impl Lag {
 
     fn update(&mut self, now: Time, timing: &Timing) {
         if now >= self.good_until {
-            self.round_trips.retain(|_, (at, took)| now - *at < timing.silence + *took * 2);
+            self.round_trips.retain(|_, (at, took)| now - *at < timing.silence + *took * USUAL_MARGIN * STALL_MARGIN);
             let mut trips = Vec::from_iter(self.round_trips.values().map(|it| it.1));
             self.slowest = trips.iter().copied().max().unwrap_or_default();
             self.usual = match trips.len() {
@@ -79,5 +81,5 @@ impl Lag {
 
 /// For repeating questions and starting afresh. Flushes are always judged by the timing as it is.
 pub fn stretched(timing: &Timing, lag: Duration) -> Timing {
-    Timing { doubt: timing.doubt.max(lag), give_up: timing.give_up.max(lag * 2), ..*timing }
+    Timing { doubt: timing.doubt.max(lag), give_up: timing.give_up.max(lag * STALL_MARGIN), ..*timing }
 }

@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::guests::Mood;
 use super::queue::{Capacity, Queue};
 use super::surge::Surge;
-use super::world::MANAGERS;
+use super::world::{MANAGERS, World};
 use super::{Costs, Fleet, Story};
 use crate::dice::millis;
 use crate::world::Core;
@@ -54,7 +54,7 @@ pub struct Congested {
     pub least_drain: Option<Duration>,
     /// The gateways with a request that was still unanswered when the patience ran out.
     pub gateways_stuck: usize,
-    /// From the cut until no group counted a copy on that server.
+    /// From the cut until all that server's groups served again.
     pub failover: Option<Duration>,
 }
 
@@ -160,16 +160,18 @@ impl Story<'_> {
         self.set_mood(Mood::Resting);
     }
 
-    /// Returns how long it took until no group counted a copy there, or about `patience`.
+    /// Returns how long it took until all its groups served again, or about `patience`.
     fn cut_last_server(&mut self, patience: Duration) -> Duration {
         let (began, all) = (self.world.now, self.drives());
         let victims = &all[all.len() - usize::from(self.fleet.drives)..];
         self.lost_from_caches += victims.iter().map(|it| self.world.cut_power(it.0)).sum::<u64>();
-        let is_counted = |story: &Self| {
-            let Some(Core::Manager(manager)) = &story.world.processes[0].core else { return true };
-            manager.groups().any(|record| victims.iter().any(|it| record.awaits(it.1)))
+        let Some(Core::Manager(manager)) = &self.world.processes[0].core else { return patience };
+        let struck = manager.groups().filter(|record| victims.iter().any(|it| record.awaits(it.1)));
+        let struck = Vec::from_iter(struck.map(|record| (record.id, record.config)));
+        let is_stalled = |world: &World| {
+            struck.iter().any(|(group, old)| world.served_in.get(group).is_some_and(|it| it <= old))
         };
-        while is_counted(self) && self.world.now - began < patience {
+        while is_stalled(&self.world) && self.world.now - began < patience {
             self.world.run_for(millis(10));
         }
         self.world.now - began

@@ -9,6 +9,7 @@ use std::time::Duration;
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
 use holdfast_wire::control::ToManager;
+use holdfast_wire::stream::{Reply, ToLane};
 use holdfast_wire::{Message, Outgoing};
 
 use super::costs::bytes_of;
@@ -76,6 +77,9 @@ impl World {
             Entry::Vacant(place) => (place.insert(fresh), true),
         };
         self.costs.dials += u64::from(is_new);
+        if let Message::ToLane(ToLane { stream, reply: Reply::Opened { epoch, .. } }) = &message {
+            self.served_in.insert(stream.group, epoch.config);
+        }
         let bytes = bytes_of(&message);
         self.costs.count(&message, bytes);
         if connection.lives == lives && !connection.is_doomed && is_up {

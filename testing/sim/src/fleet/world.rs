@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_block::{ChecksumKey, Time};
+use holdfast_block::{ChecksumKey, GroupId, Time};
 use holdfast_drive::sim::{Latency, SimConfig, SimDrive};
 use holdfast_gateway::Lane;
 use holdfast_host::SimulatedHost;
@@ -83,6 +83,8 @@ pub struct World {
     pub event_queue: EventQueue<Event>,
     pub ports: Vec<Port>,
     pub tcp: Tcp,
+    /// The latest config in which each group has opened a stream.
+    pub served_in: FxHashMap<GroupId, u32>,
     pub managers_take_time: bool,
     pub etcd: Etcd,
     pub ready: Vec<Pid>,
@@ -122,6 +124,7 @@ impl World {
             event_queue: EventQueue::default(),
             ports: Vec::new(),
             tcp: Tcp::default(),
+            served_in: FxHashMap::default(),
             managers_take_time: false,
             etcd: Etcd::default(),
             ready: Vec::new(),

@@ -35,6 +35,8 @@ const KEEP_OPEN_EVERY: Duration = Duration::from_secs(60);
 const STALL_MARGIN: u32 = 16;
 /// The same for all of a server's connections at once.
 const SILENCE_MARGIN: u32 = 4;
+/// One slow peer must not raise it.
+const FEWEST_FOR_A_MEDIAN: usize = 2;
 /// So that a start is not followed by a wave of handshakes.
 const OPENED_PER_TICK: usize = 8;
 
@@ -225,6 +227,14 @@ impl Links {
         link.is_refusing && !link.is_given_up
     }
 
+    /// Pings the shard, unless it owes an answer already or has just spoken. However many ask, that is one message.
+    pub fn look_in_on(&mut self, now: Time, shard: ShardId, post: &mut Post) {
+        let Some(link) = self.peers.get_mut(&shard) else { return };
+        if link.owed_since.is_none() && now - link.heard > self.common_delay * 2 {
+            link.ping(now, shard, post);
+        }
+    }
+
     /// Whether the shard has answered something that was sent at `since` or later. If not, it is
     /// pinged. Our own shard has always answered.
     pub fn confirm(&mut self, now: Time, shard: ShardId, since: Time, post: &mut Post) -> bool {
@@ -296,6 +306,11 @@ impl Links {
         (self.common_delay * STALL_MARGIN).clamp(timing.silence, timing.silence * STALL_MARGIN)
     }
 
+    /// Most peers are so late that asking after them would make them later.
+    pub fn is_congested(&self, timing: &Timing) -> bool {
+        self.long_silence(timing) > timing.silence
+    }
+
     /// How long a peer's server may be heard by nobody.
     fn total_silence(&self, timing: &Timing) -> Duration {
         (self.common_delay * SILENCE_MARGIN).clamp(timing.silence, timing.patience())
@@ -345,20 +360,22 @@ impl Links {
     pub fn tick(&mut self, now: Time, timing: &Timing, post: &mut Post) -> bool {
         let mut has_given_up = false;
         // Peers that have been given up are not timed, so an overload could otherwise hide itself.
-        self.common_delay =
-            self.median_delay(now).max(self.tick_delays[0].min(self.tick_delays[1]));
+        let (median, most_are_overdue) = self.survey(now, timing);
+        self.common_delay = median.max(self.tick_delays[0].min(self.tick_delays[1]));
         self.keep_open(now, post);
         let total_silence = self.total_silence(timing);
-        let is_congested = self.long_silence(timing) > total_silence;
+        let (is_congested, common_delay) = (self.is_congested(timing), self.common_delay);
         let owing = self.peers.iter().filter(|(_, link)| link.owed_since.is_some());
         for shard in owing.map(|(&shard, _)| shard).collect::<Vec<_>>() {
-            let is_silent = self.is_silent(shard, now, timing);
+            let is_silent = self.is_silent(shard, now, timing)
+                || (self.peers[&shard].silence(now) + timing.retry() > total_silence
+                    && !most_are_overdue);
             let short = self.short_silence(&self.peers[&shard], now, timing);
             let link = self.peers.get_mut(&shard).expect("it was just listed");
             if is_silent && !link.is_given_up && std::env::var_os("WHY").is_some() { eprintln!("GIVEUP {:?} me {:x} it {:x} owed {:?} heard {:?} others {:?} down {:?} refusing {} short {short:?} common {:?} conn {} rc {:?}", now - Time(0), post.me.server.0 & 0xfff, shard.server.0 & 0xfff, link.owed_for(now), now-link.heard, now-link.heard_by_others, link.down_since.map(|it| now-it), link.is_refusing, self.common_delay, link.is_connected, now - self.roll_call); } // TEMP
             has_given_up |= is_silent && !link.is_given_up;
             link.is_given_up |= is_silent;
-            if link.needs_ping(now, short, timing) {
+            if link.needs_ping(now, (short, common_delay), timing) {
                 link.ping(now, shard, post);
             }
             // One for a peer that is known to be slow convicts nobody, and only times the others.
@@ -384,11 +401,18 @@ impl Links {
         due.take(OPENED_PER_TICK).for_each(|(&shard, link)| link.ping(now, shard, post));
     }
 
-    fn median_delay(&self, now: Time) -> Duration {
+    /// Returns the median of the peers' delays, and whether most peers are overdue. Those say nothing of
+    /// how quickly the rest answer, and are left out if enough remain.
+    fn survey(&self, now: Time, timing: &Timing) -> (Duration, bool) {
         let connected = self.peers.values().filter(|link| link.is_connected);
-        let mut peaks: Vec<_> = connected.map(|link| link.delay(now)).collect();
-        let Some(last) = peaks.len().checked_sub(1) else { return Duration::ZERO };
-        *peaks.select_nth_unstable(last / 2).1
+        let is_overdue = |link: &Link| link.silence(now) > link.delay(now).max(timing.retry());
+        let mut delays = Vec::from_iter(connected.map(|it| (is_overdue(it), it.delay(now))));
+        let (all, prompt) = (delays.len(), delays.iter().filter(|it| !it.0).count());
+        if prompt >= FEWEST_FOR_A_MEDIAN {
+            delays.retain(|it| !it.0);
+        }
+        let Some(last) = delays.len().checked_sub(1) else { return (Duration::ZERO, false) };
+        (delays.select_nth_unstable_by_key(last / 2, |it| it.1).1.1, prompt * 2 < all)
     }
 
     fn is_silent(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
@@ -408,7 +432,6 @@ impl Links {
         };
         // A follower asks after its primary only once a gateway has waited for some time already.
         owed + timing.retry() > self.long_silence(timing)
-            || silence + timing.retry() > self.total_silence(timing)
             || link.is_refusing
             || link.down_since.is_some_and(|since| now - since >= redial)
             || (is_abnormal
@@ -460,11 +483,11 @@ impl Link {
     }
 
     /// An answer may be waiting for a drive, but a ping is answered at once.
-    fn needs_ping(&self, now: Time, short_silence: Duration, timing: &Timing) -> bool {
+    fn needs_ping(&self, now: Time, (short, common): (Duration, Duration), timing: &Timing) -> bool {
         let owed = self.owed_for(now);
         let is_due = match self.first_ping {
-            None => owed >= (short_silence / 4).min(timing.retry()),
-            Some(_) => now - self.pinged >= (owed / 8).clamp(timing.heartbeat, timing.silence),
+            None => owed >= (short / 4).min(timing.retry()).max(common),
+            Some(_) => now - self.pinged >= (owed / 8).clamp(timing.heartbeat, timing.silence).max(common * 2),
         };
         let is_redialling = self.down_since.is_some_and(|since| now - since <= timing.redial());
         is_due || (is_redialling && !self.is_given_up)

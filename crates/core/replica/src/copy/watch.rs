@@ -14,7 +14,7 @@ use super::config_proposal::ConfigProposal;
 use super::prepare_round::{Answer, PrepareRound, Question};
 use super::successor::Succession;
 use super::votes::Verdict;
-use crate::context::{Context, Rare};
+use crate::context::{Context, Rare, Shared};
 
 #[derive(Default)]
 pub struct Watch {
@@ -38,9 +38,17 @@ impl Watch {
         self.stall.clone().or_else(|| self.config_proposal.stall(cx))
     }
 
-    /// Something suggests that the primary is gone, so check on it.
-    pub fn handle_rumour(&mut self, cx: &mut Context, adrift: bool) {
-        if cx.now() >= self.calm_until {
+    /// Something suggests that the primary is gone, so check on it. In an overload every group has such
+    /// rumours. Those whose primaries have lately been in contact then share one ping.
+    pub fn handle_rumour(&mut self, cx: &mut Context, adrift: bool, last_contact: Time) {
+        let Shared { links, now, timing, post, .. } = &mut *cx.shared;
+        if links.is_congested(timing)
+            && !adrift
+            && *now - last_contact < links.long_silence(timing)
+            && let Some(site) = cx.route.site(cx.route.record.primary)
+        {
+            links.look_in_on(*now, site.shard, post);
+        } else if cx.now() >= self.calm_until {
             self.start_poll(cx, adrift);
         }
     }

@@ -69,6 +69,14 @@ impl Links {
             post.send(Endpoint::Shard(caller), None, Message::Heard { sent, servers });
         }
         post.send(Endpoint::Shard(caller), None, Message::Pong { sent });
+        // In an overload, a server that is only late would otherwise have no reason to speak to us.
+        if self.is_congested(timing) {
+            let is_missing = |it: &ShardId| missing.binary_search(&it.server).is_ok();
+            let in_touch = self.peers.iter().filter(|(_, link)| link.is_in_touch());
+            for shard in Vec::from_iter(in_touch.map(|(&it, _)| it).filter(is_missing)) {
+                self.look_in_on(now, shard, post);
+            }
+        }
     }
 
     /// Each span is counted back from our own question, so a slow answer makes nobody seem more alive.

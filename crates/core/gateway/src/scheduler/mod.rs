@@ -29,7 +29,7 @@ const PROMPT_QUEUE: Duration = Duration::from_millis(40);
 /// What the funnels allow for each round trip. A write or a check makes two.
 const COMMON_QUEUE: Duration = Duration::from_millis(25);
 /// What a funnel lets out however late every answer is.
-const LEAST_FUNNEL: u32 = 2 * cost_of(1);
+const LEAST_FUNNEL: u32 = cost_of(1);
 /// A check has no data, and needs no drive.
 const CHECK_COST: u32 = 1;
 /// Where answers usually take longer than this, the same rate keeps more work outstanding.
@@ -125,7 +125,6 @@ struct Gate {
 struct Link {
     gates: [[Gate; 2]; 3],
     paths: [Path; 2],
-    last: [(Time, Duration); 2],
     /// What the shard last said of them.
     rivals: u8,
 }
@@ -160,7 +159,7 @@ impl Scheduler {
     pub fn new(rules: Fairness) -> Self {
         Self {
             rules,
-            funnels: [(); 2].map(|()| (Funnel::new(std::env::var("FIRST").map_or(rules.first_funnel, |it| it.parse().unwrap())), Line::default())),
+            funnels: [(); 2].map(|()| (Funnel::new(rules.first_funnel), Line::default())),
             busy: Gate::pair(rules.bulk_window * BUSY_WINDOWS),
             bulk: Gate::pair(rules.bulk_window),
             baselines: Default::default(),
@@ -176,7 +175,7 @@ impl Scheduler {
 
     fn link(&mut self, shard: ShardId) -> &mut Link {
         let pair = |halves| Gate::pair(halves * self.rules.first_window / 2);
-        let new = || Link { gates: [3, 2, 2].map(pair), paths: Default::default(), last: Default::default(), rivals: 0 };
+        let new = || Link { gates: [3, 2, 2].map(pair), paths: Default::default(), rivals: 0 };
         self.links.entry(shard).or_insert_with(new)
     }
 
@@ -337,11 +336,7 @@ impl Scheduler {
 
     fn time_funnel(&mut self, now: Time, direction: Direction, rank: Rank, took: Duration) {
         let allowed = if direction == Direction::Write { COMMON_QUEUE * 2 } else { COMMON_QUEUE };
-        let env = |k: &str, d: f32| std::env::var(k).map_or(d, |it| it.parse().unwrap()); // TEMP
-        let allowed = allowed.mul_f32(env("ALLOWED", 1.0));
-        let mut took = took;
-        if env("MEDIAN", 0.0) > 0.0 { let mut v = Vec::from_iter(self.links.values().map(|it| it.last[direction as usize]).filter(|it| now - it.0 < Duration::from_secs(1)).map(|it| it.1)); v.sort(); if v.len() > 2 { took = took.max(v[((v.len() - 1) as f32 * env("MEDIAN", 0.0)) as usize]); } }
-        let terms = Terms { allowed, least: env("LEAST", 8.0), most: f32::MAX };
+        let terms = Terms { allowed, least: LEAST_FUNNEL as f32, most: f32::MAX };
         self.funnel(direction).finish(now, rank, took, terms);
     }
 
@@ -374,7 +369,6 @@ impl Scheduler {
         let Some((place, turn)) = ticket.link.take() else { return };
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
-        self.link(ticket.shard).last[ticket.direction as usize] = (now, took);
         ticket.rank.take().into_iter().for_each(|it| self.time_funnel(now, ticket.direction, it, took));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
         let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();

@@ -180,6 +180,5 @@ pub fn print_costs(costs: &Costs, servers: usize) {
             count.bytes as f64 / 1e3 / server_seconds
         );
     }
-    for (k,c) in &costs.detail { println!("    KIND {name} {k:20} {:>9} {:>8.1} MB", c.messages, c.bytes as f64/1e6); } // TEMP
     println!();
 }

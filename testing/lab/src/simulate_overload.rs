@@ -70,7 +70,11 @@ impl SimulateOverload {
         let of_bytes = |megabits| Capacity { megabits, packets: self.packets, depth };
         let congestion = Congestion {
             shared: self.megabits.map(of_bytes),
-            each_machine: self.machine_packets.map(|packets| Capacity { megabits: 10_000, packets, depth }),
+            each_machine: self.machine_packets.map(|packets| Capacity {
+                megabits: 10_000,
+                packets,
+                depth,
+            }),
             slow_rack: self.slow_rack_megabits.map(of_bytes),
             loss: self.loss,
             commits: self.rate,
@@ -99,7 +103,10 @@ fn print_outcome(it: &Congested) {
         load.managers_time.as_secs_f64() / load.seconds / 3.0 * 100.0
     );
     if let Some((goodput, least)) = it.goodput.zip(it.least_drain) {
-        println!("Goodput: {:.0}% of the wire. The unanswered writes needed {least:.1?} of it.", goodput * 100.0);
+        println!(
+            "Goodput: {:.0}% of the wire. The unanswered writes needed {least:.1?} of it.",
+            goodput * 100.0
+        );
     }
     println!("Drained: {:.1} s", it.draining.seconds);
     if let Some(failover) = it.failover {

@@ -59,7 +59,11 @@ impl Funnel {
     /// All that it holds may be waiting for one dead receiver, and only a later message can show that.
     pub fn opens_at(&self) -> Time {
         match self.window.is_full() {
-            true => self.window.opens_at().min(self.moved_at + self.patience).max(self.window.rests_until()),
+            true => self
+                .window
+                .opens_at()
+                .min(self.moved_at + self.patience)
+                .max(self.window.rests_until()),
             false => self.window.opens_at(),
         }
     }
@@ -110,5 +114,58 @@ impl Funnel {
             let allowed = terms.allowed + self.distance.note(now, took).min(LONGEST_PATH);
             self.window.learn(now, sent, took, Terms { allowed, ..terms });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const TERMS: Terms = Terms { allowed: Duration::from_millis(50), least: 4.0, most: 1e6 };
+
+    fn fill(funnel: &mut Funnel, now: Time) -> Vec<Rank> {
+        std::iter::from_fn(|| (funnel.opens_at() <= now).then(|| funnel.take(now, 4))).collect()
+    }
+
+    #[test]
+    fn what_is_overtaken_frees_its_place_and_narrows_nothing() {
+        let (mut funnel, mut now) = (Funnel::new(32), Time(0));
+        for _ in 0..20 {
+            let mut ranks = fill(&mut funnel, now);
+            assert!(ranks.len() >= 8);
+            funnel.finish(now + MS, ranks.pop().unwrap(), MS * 50, TERMS);
+            assert_eq!(funnel.window().in_flight(), 0);
+            now = now + MS * 900;
+            ranks.into_iter().for_each(|it| funnel.finish(now, it, MS * 900, TERMS));
+        }
+    }
+
+    #[test]
+    fn it_narrows_when_every_answer_is_late() {
+        let (mut funnel, mut now) = (Funnel::new(32), Time(0));
+        for _ in 0..20 {
+            let ranks = fill(&mut funnel, now);
+            now = now + MS * 400;
+            ranks.into_iter().for_each(|it| funnel.finish(now, it, MS * 400, TERMS));
+        }
+        assert_eq!(fill(&mut funnel, now).len(), 2);
+    }
+
+    #[test]
+    fn one_from_which_nothing_returns_lets_out_scouts_ever_more_slowly() {
+        let mut funnel = Funnel::new(32);
+        let stuck = fill(&mut funnel, Time(0));
+        let mut scout = || {
+            let at = funnel.opens_at();
+            ((at - Time(0)).as_micros(), funnel.take(at, 4))
+        };
+        let [(first, _), (second, _), (third, last)] = [(); 3].map(|()| scout());
+        assert_eq!([first, second, third], [500, 1500, 3500]);
+        let now = Time(0) + MS * 4;
+        stuck.into_iter().for_each(|it| funnel.cancel(now, it));
+        assert_eq!(funnel.window().in_flight(), 12);
+        funnel.pass(now, last);
+        assert_eq!(fill(&mut funnel, now).len(), 8);
     }
 }

@@ -50,7 +50,9 @@ impl Lag {
 
     fn update(&mut self, now: Time, timing: &Timing) {
         if now >= self.good_until {
-            self.round_trips.retain(|_, (at, took)| now - *at < timing.silence + *took * USUAL_MARGIN * STALL_MARGIN);
+            self.round_trips.retain(|_, (at, took)| {
+                now - *at < timing.silence + *took * USUAL_MARGIN * STALL_MARGIN
+            });
             let mut trips = Vec::from_iter(self.round_trips.values().map(|it| it.1));
             self.slowest = trips.iter().copied().max().unwrap_or_default();
             self.usual = match trips.len() {
@@ -81,5 +83,9 @@ impl Lag {
 
 /// For repeating questions and starting afresh. Flushes are always judged by the timing as it is.
 pub fn stretched(timing: &Timing, lag: Duration) -> Timing {
-    Timing { doubt: timing.doubt.max(lag), give_up: timing.give_up.max(lag * STALL_MARGIN), ..*timing }
+    Timing {
+        doubt: timing.doubt.max(lag),
+        give_up: timing.give_up.max(lag * STALL_MARGIN),
+        ..*timing
+    }
 }

@@ -59,7 +59,11 @@ pub struct Congested {
 }
 
 impl Fleet {
-    pub fn simulate_congestion(self, it: Congestion, tell: &mut dyn FnMut(&Costs)) -> Result<Congested, String> {
+    pub fn simulate_congestion(
+        self,
+        it: Congestion,
+        tell: &mut dyn FnMut(&Costs),
+    ) -> Result<Congested, String> {
         let mut stretches = BTreeMap::new();
         let mut tell = |costs: &Costs| {
             tell(costs);
@@ -90,7 +94,9 @@ impl Fleet {
             Ok(())
         })?;
         let lanes = story.world.processes.iter();
-        let gateways_stuck = lanes.filter(|it| it.guests.iter().flat_map(|it| &it.surge).any(|it| !it.is_idle())).count();
+        let gateways_stuck = lanes
+            .filter(|it| it.guests.iter().flat_map(|it| &it.surge).any(|it| !it.is_idle()))
+            .count();
         if gateways_stuck == 0 {
             story.guests().for_each(|guest| guest.surge = None);
             story.pass("calm again", Mood::Resting, millis(2000))?;
@@ -138,9 +144,12 @@ impl Story<'_> {
         let machines = Vec::from_iter((0..fleet.servers).map(|_| lay(it.each_machine)));
         let shards = (0..fleet.servers).flat_map(|it| vec![it; fleet.drives.into()]);
         let seats = shards.chain((0..fleet.servers).cycle()).map(|it| machines[it]);
-        for (process, machine) in world.processes.iter_mut().zip([None; MANAGERS].into_iter().chain(seats)) {
+        for (process, machine) in
+            world.processes.iter_mut().zip([None; MANAGERS].into_iter().chain(seats))
+        {
             let is_slow = process.drive.is_some() && process.rack == Some(0);
-            process.queues = [shared, machine, slow_rack.filter(|_| is_slow)].into_iter().flatten().collect();
+            process.queues =
+                [shared, machine, slow_rack.filter(|_| is_slow)].into_iter().flatten().collect();
         }
         (world.tcp.loss, world.managers_take_time) = (it.loss, true);
     }
@@ -152,7 +161,8 @@ impl Story<'_> {
         for process in &mut world.processes {
             let total: f64 = (0..process.guests.len()).map(weight).sum();
             for (rank, guest) in process.guests.iter_mut().enumerate() {
-                let gap = Duration::from_micros((1e6 * total / weight(rank) / for_each_gateway) as u64);
+                let gap =
+                    Duration::from_micros((1e6 * total / weight(rank) / for_each_gateway) as u64);
                 let span = world.now..world.now + it.lasts;
                 guest.surge = Some(Box::new(Surge::new(gap, span, &mut world.dice)));
             }
@@ -179,9 +189,16 @@ impl Story<'_> {
 
     fn proposals(&self) -> BTreeMap<&'static str, u64> {
         let is_proposal = |name: &str| {
-            ["proposed", "copy dropped", "named or relieved", "joiner counted", "primary ", "recruit"]
-                .iter()
-                .any(|it| name.contains(it))
+            [
+                "proposed",
+                "copy dropped",
+                "named or relieved",
+                "joiner counted",
+                "primary ",
+                "recruit",
+            ]
+            .iter()
+            .any(|it| name.contains(it))
         };
         let mut sums = BTreeMap::new();
         for process in &self.world.processes {

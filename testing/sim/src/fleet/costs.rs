@@ -52,7 +52,6 @@ pub struct Costs {
     pub connections_broken: u64,
     /// Of all three together.
     pub managers_time: Duration,
-    pub detail: std::collections::BTreeMap<String, Count>, // TEMP
     /// At the end.
     pub connections: usize,
     /// Those of them that have a gateway at one end.
@@ -90,7 +89,6 @@ impl Costs {
     }
 
     pub(super) fn count(&mut self, message: &Message, bytes: u64) {
-        if std::env::var_os("KINDS").is_some() { let e = self.detail.entry(kind(message)).or_default(); e.messages+=1; e.bytes+=bytes; }
         let count = match message {
             Message::Ping { .. }
             | Message::RollCall { .. }
@@ -137,9 +135,4 @@ impl Costs {
 pub(super) fn bytes_of(message: &Message) -> u64 {
     let body = postcard::experimental::serialized_size(message).expect("messages encode");
     FRAME_HEADER_BYTES + body as u64
-}
-fn kind(m: &Message) -> String { // TEMP
-    struct W(String); impl std::fmt::Write for W { fn write_str(&mut self, s:&str)->std::fmt::Result{ if !s.chars().all(|c|c.is_alphabetic()) {return Err(std::fmt::Error)} self.0.push_str(s); Ok(()) } }
-    fn n(p:&str, d:&dyn std::fmt::Debug)->String{ use std::fmt::Write; let mut w=W(p.into()); let _=write!(w,"{d:?}"); w.0 }
-    match m { Message::ToPrimary(it)=>n("req ",&it.request), Message::ToLane(it)=>n("rep ",&it.reply), Message::Peer(it)=> match &it.body {Body::Order{order,..}=>n("order ",order), b=>n("peer ",b)}, Message::ToManager(it)=>n("toM ",it), Message::FromManager(it)=>n("fromM ",it), m=>n("",m) }
 }

@@ -29,9 +29,9 @@ use holdfast_manager::api::{Attach, NewVolume, Request, Response, Status};
 
 pub use self::congestion::{Congested, Congestion};
 pub use self::costs::Costs;
-pub use self::queue::Capacity;
 use self::guests::{Guest, Mood};
 pub use self::limps::Limping;
+pub use self::queue::Capacity;
 pub use self::staggered::StaggeredCut;
 pub use self::uneven::Churn;
 use self::world::{MANAGERS, World};

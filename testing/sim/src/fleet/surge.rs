@@ -54,7 +54,13 @@ impl Surge {
         self.slots.iter().flatten().filter(|it| it.1.modifies()).count()
     }
 
-    pub fn act(&mut self, now: Time, guest: &mut Guest, lane: &mut Lane, dice: &mut Dice) -> Option<Time> {
+    pub fn act(
+        &mut self,
+        now: Time,
+        guest: &mut Guest,
+        lane: &mut Lane,
+        dice: &mut Dice,
+    ) -> Option<Time> {
         let mut send = |slot: usize, request, began| {
             Some((guest.send(now, lane, slot as u64, request), request, began))
         };

@@ -124,16 +124,21 @@ impl World {
                 return;
             }
             let (mut messages, mut bytes) = (SmallVec::new(), 0);
-            while let Some((message, more)) = flow
-                .unsent
-                .pop_front_if(|it| bytes == 0 || (flow.greetings == 0 && bytes + it.1 <= PACKET_BYTES))
-            {
+            while let Some((message, more)) = flow.unsent.pop_front_if(|it| {
+                bytes == 0 || (flow.greetings == 0 && bytes + it.1 <= PACKET_BYTES)
+            }) {
                 messages.extend(message);
                 bytes += more;
             }
             let number = flow.delivered + flow.segments.len() as u64;
             let first_sent = self.now;
-            flow.segments.push_back(Segment { messages, bytes, first_sent, tries: 0, has_arrived: false });
+            flow.segments.push_back(Segment {
+                messages,
+                bytes,
+                first_sent,
+                tries: 0,
+                has_arrived: false,
+            });
             flow.unacknowledged += 1;
             self.transmit(way, number);
         }
@@ -162,7 +167,9 @@ impl World {
         let (now, queues) = (self.now, self.queues_on(way));
         let packets = bytes.div_ceil(PACKET_BYTES).max(1);
         let bytes = bytes + packets * PACKET_HEADER_BYTES;
-        if queues.iter().any(|&it| self.tcp.queues[it].is_full(now)) || self.dice.chance(self.tcp.loss) {
+        if queues.iter().any(|&it| self.tcp.queues[it].is_full(now))
+            || self.dice.chance(self.tcp.loss)
+        {
             self.costs.packets_lost += packets;
             return None;
         }
@@ -182,7 +189,8 @@ impl World {
                 let arrived = &mut flow.segments[position];
                 arrived.has_arrived = true;
                 if arrived.tries == 1 {
-                    flow.round_trip = (flow.round_trip * 3 + (now - arrived.first_sent) + delay) / 4;
+                    flow.round_trip =
+                        (flow.round_trip * 3 + (now - arrived.first_sent) + delay) / 4;
                 }
                 let mut messages = Vec::new();
                 while let Some(next) = flow.segments.pop_front_if(|it| it.has_arrived) {
@@ -199,7 +207,9 @@ impl World {
                 let acknowledged = TcpEvent { way, flow: id, segment, what: What::Acknowledged };
                 self.event_queue.push(now + delay, Event::Tcp(acknowledged));
                 if self.is_current(way, lives) {
-                    messages.into_iter().for_each(|it| self.arrive(way.1, Input::Message(way.0, it)));
+                    messages
+                        .into_iter()
+                        .for_each(|it| self.arrive(way.1, Input::Message(way.0, it)));
                 }
             }
             What::Acknowledged => {
@@ -209,7 +219,11 @@ impl World {
                 self.fill_window(way);
             }
             What::TimedOut => {
-                let limit = if flow.greetings == HANDSHAKE_BYTES.len() { DIAL_LIMIT } else { UNACKNOWLEDGED_LIMIT };
+                let limit = if flow.greetings == HANDSHAKE_BYTES.len() {
+                    DIAL_LIMIT
+                } else {
+                    UNACKNOWLEDGED_LIMIT
+                };
                 if now - flow.segments[position].first_sent >= limit {
                     let connection = flow.connection;
                     self.tcp.flows.remove(&way);

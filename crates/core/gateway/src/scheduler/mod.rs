@@ -301,7 +301,8 @@ impl Scheduler {
         let needed = [link].into_iter().chain(lane).chain([Place::Funnel]);
         let price = if class == Class::Background { BACKGROUND_PRICE } else { 1 };
         self.link(shard);
-        if !self.admit(now, needed.map(|it| (it, direction)), (volume, sender, since), cost * price) {
+        if !self.admit(now, needed.map(|it| (it, direction)), (volume, sender, since), cost * price)
+        {
             return None;
         }
         if class.is_heavy() {
@@ -314,9 +315,20 @@ impl Scheduler {
         let is_funnel_filling = is_filling(funnel.window());
         let gate = self.gate((link, direction));
         let link = Some((link, gate.window.take(now, cost)));
-        let wants_arrival = is_funnel_filling || is_filling(&gate.window)
+        let wants_arrival = is_funnel_filling
+            || is_filling(&gate.window)
             || self.links[&shard].paths[direction as usize].is_congested(now);
-        Some(Ticket { shard, direction, sent_at: now, class, cost, rank, link, lane, wants_arrival })
+        Some(Ticket {
+            shard,
+            direction,
+            sent_at: now,
+            class,
+            cost,
+            rank,
+            link,
+            lane,
+            wants_arrival,
+        })
     }
 
     /// The same for a check that no write has paid for. It passes only the funnel, before its volume's other work.
@@ -348,7 +360,8 @@ impl Scheduler {
         (volume, sender, since): (VolumeId, RouteUser, Time),
         price: u32,
     ) -> bool {
-        let call = self.called.filter(|&(who, id)| who == sender && needed.clone().any(|it| it == id));
+        let call =
+            self.called.filter(|&(who, id)| who == sender && needed.clone().any(|it| it == id));
         for id in needed {
             if self.opens_at(id) > now || !(call.is_some() || self.line(id).is_empty()) {
                 self.line(id).join(volume, sender, since);
@@ -369,7 +382,11 @@ impl Scheduler {
         let Some((place, turn)) = ticket.link.take() else { return };
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
         let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
-        ticket.rank.take().into_iter().for_each(|it| self.time_funnel(now, ticket.direction, it, took));
+        ticket
+            .rank
+            .take()
+            .into_iter()
+            .for_each(|it| self.time_funnel(now, ticket.direction, it, took));
         let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
         let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
         let overload = &mut self.overloads[ticket.direction as usize];

@@ -64,7 +64,8 @@ impl Path {
 
     /// What an answer may take with no queue: as far above the usual time as the quickest is below it.
     pub fn distance(&self) -> Duration {
-        (self.baseline.quickest() + self.baseline.spread().unwrap_or_default() * 2).min(LONGEST_PATH)
+        (self.baseline.quickest() + self.baseline.spread().unwrap_or_default() * 2)
+            .min(LONGEST_PATH)
     }
 
     fn short_queue(&self) -> Duration {

@@ -120,7 +120,12 @@ impl Town {
 
     /// Its one lane holds nothing back.
     pub fn lawless(physics: Physics) -> Self {
-        let fairness = Fairness { first_window: 1 << 24, first_funnel: 1 << 24, bulk_window: 1 << 24, leeway: 1e6 };
+        let fairness = Fairness {
+            first_window: 1 << 24,
+            first_funnel: 1 << 24,
+            bulk_window: 1 << 24,
+            leeway: 1e6,
+        };
         Self::of(vec![Rig::with_limits(Limits { fairness, ..Limits::default() })], physics)
     }
 

@@ -372,7 +372,6 @@ impl Links {
                     && !most_are_overdue);
             let short = self.short_silence(&self.peers[&shard], now, timing);
             let link = self.peers.get_mut(&shard).expect("it was just listed");
-            if is_silent && !link.is_given_up && std::env::var_os("WHY").is_some() { eprintln!("GIVEUP {:?} me {:x} it {:x} owed {:?} heard {:?} others {:?} down {:?} refusing {} short {short:?} common {:?} conn {} rc {:?}", now - Time(0), post.me.server.0 & 0xfff, shard.server.0 & 0xfff, link.owed_for(now), now-link.heard, now-link.heard_by_others, link.down_since.map(|it| now-it), link.is_refusing, self.common_delay, link.is_connected, now - self.roll_call); } // TEMP
             has_given_up |= is_silent && !link.is_given_up;
             link.is_given_up |= is_silent;
             if link.needs_ping(now, (short, common_delay), timing) {
@@ -483,11 +482,19 @@ impl Link {
     }
 
     /// An answer may be waiting for a drive, but a ping is answered at once.
-    fn needs_ping(&self, now: Time, (short, common): (Duration, Duration), timing: &Timing) -> bool {
+    fn needs_ping(
+        &self,
+        now: Time,
+        (short, common): (Duration, Duration),
+        timing: &Timing,
+    ) -> bool {
         let owed = self.owed_for(now);
         let is_due = match self.first_ping {
             None => owed >= (short / 4).min(timing.retry()).max(common),
-            Some(_) => now - self.pinged >= (owed / 8).clamp(timing.heartbeat, timing.silence).max(common * 2),
+            Some(_) => {
+                now - self.pinged
+                    >= (owed / 8).clamp(timing.heartbeat, timing.silence).max(common * 2)
+            }
         };
         let is_redialling = self.down_since.is_some_and(|since| now - since <= timing.redial());
         is_due || (is_redialling && !self.is_given_up)

@@ -277,3 +277,32 @@ fn repeats_back_off_with_their_age_and_with_starvation_but_not_after_one_pause()
         assert_eq!(found, Duration::from_millis(pause));
     }
 }
+
+#[test]
+fn when_most_peers_are_late_one_that_still_talks_is_borne_with_for_seconds() {
+    let mut watcher = Watcher::new();
+    watcher.delay(&PEERS, 200);
+    assert_eq!(watcher.time_to_give_up(&PEERS[1..], true), 3160);
+}
+
+#[test]
+fn when_most_peers_are_late_silence_counts_only_while_the_others_answer() {
+    let time_to_give_up = |answering| {
+        let mut watcher = Watcher::new();
+        watcher.delay(&PEERS, 100);
+        watcher.time_to_give_up(answering, false)
+    };
+    assert_eq!([&PEERS[2..], &[]].map(time_to_give_up), [410, 1560]);
+}
+
+#[test]
+fn when_most_peers_are_late_a_dial_that_times_out_is_no_refusal() {
+    let mut watcher = Watcher::new();
+    watcher.delay(&PEERS, 200);
+    let (Watcher { mut links, mut post, now }, timing) = (watcher, &Timing::default());
+    for now in [now, now + 500].map(at) {
+        assert!(!links.handle_down(now, VICTIM, timing, &mut post));
+        links.tick(now + timing.heartbeat, timing, &mut post);
+        assert!(!links.suspects(VICTIM));
+    }
+}

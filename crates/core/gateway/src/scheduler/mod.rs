@@ -46,8 +46,8 @@ const MOST_GROWTH: f32 = 4.0;
 const MOST_TYPICAL: u32 = cost_of(8);
 /// Busy work is guaranteed this many times what bulk work is.
 const BUSY_WINDOWS: u32 = 4;
-/// Background work is charged this many times its cost, and so gets that much less than a tenant.
-const BACKGROUND_PRICE: u32 = 4;
+/// In a line, other work is charged this many times what prompt work is, and background work so many times more again.
+const PRICE: u32 = 4;
 /// Smaller pieces would cost the servers more than they spare other tenants.
 const LEAST_PIECE_BLOCKS: u32 = 16;
 
@@ -299,7 +299,11 @@ impl Scheduler {
         let lane = Some(if class == Class::Busy { Place::Busy } else { Place::Bulk })
             .filter(|_| class >= Class::Busy && self.is_crowded(now, volume, Some(shard)));
         let needed = [link].into_iter().chain(lane).chain([Place::Funnel]);
-        let price = if class == Class::Background { BACKGROUND_PRICE } else { 1 };
+        let price = match class {
+            Class::Prompt { .. } => 1,
+            Class::Background => PRICE * PRICE,
+            _ => PRICE,
+        };
         self.link(shard);
         if !self.admit(now, needed.map(|it| (it, direction)), (volume, sender, since), cost * price)
         {

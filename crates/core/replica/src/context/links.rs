@@ -230,7 +230,7 @@ impl Links {
     /// Pings the shard, unless it owes an answer already or has just spoken. However many ask, that is one message.
     pub fn look_in_on(&mut self, now: Time, shard: ShardId, post: &mut Post) {
         let Some(link) = self.peers.get_mut(&shard) else { return };
-        if link.owed_since.is_none() && now - link.heard > self.common_delay * 2 {
+        if link.owed_since.is_none() && now - link.heard > self.common_delay {
             link.ping(now, shard, post);
         }
     }

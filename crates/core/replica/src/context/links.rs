@@ -1,14 +1,13 @@
 //! Failure detection between shards. But for a ping each minute, only a peer that owes an answer is pinged, so the cost follows
 //! the work and not the number of peers. journal/noticing-silence.md has the reasons for the rules.
 //!
-//! A peer that does not answer is given up after a long silence, which grows steeply when most peers are
-//! late: a full network stops single connections for seconds, and dropping anyone would fill it further.
-//! So a failure is then told by the whole server's silence, towards us and all others.
+//! Any peer is given up after a long silence. That grows steeply when most peers are late, since a full
+//! network stops single connections for seconds, and dropping anyone would fill it further. A failure is then
+//! told by a total silence: nobody hears the peer's server, while most peers are heard.
 //!
-//! It is given up after a short silence, a few times the
-//! longest delay seen lately, if a *roll call* shows that the fault is its own: other servers have
-//! answered a ping that was sent meanwhile, no shard of its server has, and none of them has heard
-//! from that server either.
+//! It is given up after a short silence, a few times the longest delay seen lately, if a *roll call* shows
+//! that the fault is its own: other servers have answered a ping that was sent meanwhile, no shard of its
+//! server has, and none of them has heard from that server either.
 //!
 //! Invariant: a peer is trusted only on answers to our own messages, so a one-way cut is noticed by
 //! whoever waits; and time that we spent stopped ourselves is never held against anyone.

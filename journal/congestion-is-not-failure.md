@@ -1,0 +1,1 @@
+# Congestion is not failure

@@ -76,6 +76,10 @@ impl Funnel {
             }
         }
         self.turns.push_back(Some(self.window.take(now, cost)));
+        // It grows ahead of the need, so that while answers are quick it is seldom in the way.
+        if self.window.in_flight() > self.window.size() / 4 {
+            self.window.let_grow();
+        }
         (self.taken, self.moved_at) = (self.taken + 1, now);
         Rank { number: self.taken, taken_at: now, cost }
     }

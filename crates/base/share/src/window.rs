@@ -76,6 +76,11 @@ impl Window {
         self.in_flight
     }
 
+    /// As if it had been full in this round.
+    pub(crate) fn let_grow(&mut self) {
+        self.round.was_full = true;
+    }
+
     pub(crate) fn rests_until(&self) -> Time {
         self.paused_until
     }

@@ -70,6 +70,10 @@ impl Running {
         spawn(command.stdin(Stdio::null())).map(Self)
     }
 
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn has_ended(&mut self) -> Result<bool> {
         Ok(self.0.try_wait()?.is_some())
     }

@@ -184,7 +184,7 @@ fn an_overwrite_replaces_a_block_that_cannot_be_read() -> Result<()> {
     }
     refused(&mut bash(&cluster, "$H volume export db out.raw"), "Input/output error")?;
     shell::run(&mut bash(&cluster, "$H volume import in.raw db --overwrite; same in.raw db"))?;
-    Ok(())
+    cluster.finish()
 }
 
 #[test]

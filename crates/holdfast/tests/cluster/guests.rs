@@ -10,7 +10,7 @@ use holdfast_campaign::{Cluster, eventually};
 use holdfast_local::claim_address;
 
 use crate::gateway::replace_gateway;
-use crate::support::{MIB, spec, used_bytes};
+use crate::support::{MIB, PROCESSOR, spec, used_bytes};
 
 fn image() -> Result<Image> {
     Image::beside(&spec().program)
@@ -52,7 +52,7 @@ fn a_guest_that_hangs_can_be_asked_why() -> Result<()> {
     cluster.volume("disk", "--size 64M")?;
     let mut guest = Machine::boot(&image()?, &cluster, &Frontend::Nbd.disk(&cluster, "disk")?)?;
     let symptoms = guest.symptoms();
-    for sign in [r#""running":true"#, "rd_operations", "Show Blocked State"] {
+    for sign in [r#""running":true"#, "rd_operations", "interrupt after", "Show Blocked State"] {
         ensure!(symptoms.contains(sign), "{sign} is not in {symptoms}");
     }
     guest.kill()?;
@@ -132,7 +132,7 @@ fn boot_domain(options: &str, backing: &str) -> Result<()> {
     let console = root.path().join("console");
     let domain = format!(
         "<domain type='qemu'>
-           <name>guest</name>
+           <name>guest</name>{PROCESSOR}
            <memory unit='MiB'>256</memory>{backing}
            <os><type arch='x86_64' machine='pc'>hvm</type><boot dev='hd'/></os>
            <features><acpi/></features>

@@ -292,7 +292,8 @@ fn an_idle_guest_over_tcp_keeps_its_disk_when_a_tool_has_looked_at_it() -> Resul
     refused(&mut cluster.command("volume delete db"), "in use")?;
     ensure!(guest.can("read -P 7")?, "the guest lost its disk");
     guest.monitor("drive_del d")?;
-    cluster.run("volume delete db").map(drop)
+    cluster.run("volume delete db")?;
+    cluster.finish()
 }
 
 fn release_as_advised(cluster: &Cluster) -> Result<()> {
@@ -313,7 +314,8 @@ fn tcp_tools_that_say_goodbye_leave_nothing_to_release() -> Result<()> {
         qemu-io -f raw -c 'write 0 4k' "$1"; qemu-img info "$1"; nbdinfo "$1"; nbdcopy "$1" null:
     done"#;
     shell::script(tools, [uri])?;
-    cluster.run("volume delete db").map(drop)
+    cluster.run("volume delete db")?;
+    cluster.finish()
 }
 
 /// Ends the connection of a client of `db` without a goodbye.

@@ -5,15 +5,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
-use holdfast_campaign::guests::Image;
+use anyhow::{Context, Result, ensure};
+use holdfast_campaign::guests::{Image, domain_symptoms};
 use holdfast_campaign::shell::{self, Cleanup, Running};
 use holdfast_campaign::{Cluster, Role, eventually};
 
 use crate::migration::open_at;
 use crate::qemu::{attachment_at, await_holder};
 use crate::support::{
-    BLOCK, MIB, connect, expect_at, is_root, json, noise, refused, save, spec, spec_with,
+    BLOCK, MIB, PROCESSOR, connect, expect_at, is_root, json, noise, refused, save, spec, spec_with,
 };
 
 #[test]
@@ -209,7 +209,7 @@ exec qemu-system-x86_64 "$@"
 
 struct Host {
     uri: String,
-    _daemon: Running,
+    daemon: Running,
     _guest: Cleanup,
 }
 
@@ -229,7 +229,7 @@ impl Host {
         command.stderr(File::create(cluster.dir().join(format!("logs/libvirtd{number}.log")))?);
         let host = Self {
             uri: format!("qemu+unix:///system?socket={}/run/libvirt-sock", folder.display()),
-            _daemon: Running::start(&mut command)?,
+            daemon: Running::start(&mut command)?,
             _guest: Cleanup::new(r#"kill -KILL "$(cat "$1/run/qemu/guest.pid")""#, [&folder])?,
         };
         eventually("libvirtd to start", || shell::run(&mut host.virsh("list")).map(Some))?;
@@ -238,7 +238,7 @@ impl Host {
 
     fn virsh(&self, arguments: &str) -> Command {
         let mut command = Command::new("virsh");
-        command.args(["--connect", &self.uri]).args(arguments.split(' '));
+        command.args(["--connect", &self.uri]).args(arguments.split_whitespace());
         command
     }
 }
@@ -271,12 +271,12 @@ impl Domain {
         };
         let xml = format!(
             "<domain type='qemu'>
-               <name>guest</name>
+               <name>guest</name>{PROCESSOR}
                <memory unit='MiB'>512</memory>{backing}
                <os>
                  <type arch='x86_64' machine='pc'>hvm</type>
                  <kernel>{kernel}</kernel><initrd>{initramfs}</initrd>
-                 <cmdline>console=ttyS0 quiet no_timer_check rdinit=/write-for-ever</cmdline>
+                 <cmdline>console=ttyS0 quiet no_timer_check sysrq_always_enabled rdinit=/write-for-ever</cmdline>
                </os>
                <features><acpi/></features>
                <devices><emulator>{}</emulator>{disk}<serial type='file'><source path='{}' append='on'/></serial></devices>
@@ -300,6 +300,19 @@ impl Domain {
             .virsh(&format!("migrate --live guest {uri} --migrateuri unix://{root}/to{to}"))
     }
 
+    /// From each host that has it, with what libvirt has logged of its QEMU.
+    fn symptoms(&self) -> String {
+        let console = self.root.path().join("console");
+        let has_it = |host: &&Host| shell::run(&mut host.virsh("domstate guest")).is_ok();
+        let of = |host: &Host| {
+            let log = format!("/proc/{}/root/var/log/libvirt/qemu/guest.log", host.daemon.pid());
+            let log = fs::read_to_string(log).unwrap_or_default();
+            let symptoms = domain_symptoms(|| host.virsh(""), "guest", &console);
+            format!("--- the guest at {}\n{log}{symptoms}", host.uri)
+        };
+        self.hosts.iter().filter(has_it).map(of).collect()
+    }
+
     fn await_checks(&self) -> Result<()> {
         let checks = || {
             let said = fs::read(self.root.path().join("console"))?;
@@ -311,7 +324,9 @@ impl Domain {
             |(count, said): &(_, String)| *count > before + 1 || said.contains("failed");
         let (_, said) =
             eventually("the guest to check its disk", || Ok(Some(checks()?).filter(has_ended)))
-                .map_err(|error| error.context(format!("its console says: {:?}", checks())))?;
+                .with_context(|| {
+                    format!("its console says: {:?}\n{}", checks(), self.symptoms())
+                })?;
         ensure!(!said.contains("failed"), "the guest says: {said}");
         Ok(())
     }
@@ -335,6 +350,22 @@ fn libvirt_migrates_a_guest_with_no_word_to_holdfast() -> Result<()> {
     }
     let shown = shell::run(&mut domain.hosts[0].virsh("domblkinfo guest vda"))?;
     ensure!(shown.contains(&(130 * MIB).to_string()), "{shown}");
+    drop(domain);
+    cluster.finish()
+}
+
+#[test]
+fn a_domain_that_hangs_can_be_asked_why() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let cluster = Cluster::up(spec())?;
+    let domain = Domain::start(&cluster, 1, "--vhost-user")?;
+    let symptoms = domain.symptoms();
+    for sign in ["vhost-user-blk", "HLT=", "interrupt after", "mark 19968", "Show Blocked State"] {
+        ensure!(symptoms.contains(sign), "{sign} is not in {symptoms}");
+    }
+    domain.await_checks()?;
     drop(domain);
     cluster.finish()
 }

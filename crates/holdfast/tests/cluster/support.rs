@@ -13,6 +13,9 @@ use serde_json::Value;
 pub const BLOCK: usize = 4096;
 pub const MIB: usize = 1 << 20;
 
+/// For a libvirt domain. Without room for a second, QEMU leaves out the guest's memory barriers.
+pub const PROCESSOR: &str = "<vcpu current='1'>2</vcpu>";
+
 pub fn spec() -> Spec {
     Spec::new(env!("CARGO_BIN_EXE_holdfast"))
 }

@@ -115,5 +115,7 @@ fn a_drive_under_load_stays_open_if_it_is_listed_by_another_path_and_closes_with
         await_up(if stays_open { &drive } else { &blank })?;
     }
     assert!(!server.has_ended()?);
-    cluster.run(&format!("drive check {}", drive.display())).map(drop)
+    cluster.run(&format!("drive check {}", drive.display()))?;
+    drop(server);
+    cluster.finish()
 }

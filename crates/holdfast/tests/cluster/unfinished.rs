@@ -242,5 +242,5 @@ fn an_import_from_another_machine_that_is_killed_can_be_repeated() -> Result<()>
     first.kill().and_then(|()| first.wait())?;
     await_connections(0)?;
     shell::run(&mut bash(&cluster, &format!("head -c 1M /dev/zero | $H {import}")))?;
-    Ok(())
+    cluster.finish()
 }

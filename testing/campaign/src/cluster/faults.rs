@@ -221,8 +221,8 @@ impl Cluster {
     /// Signals them all, then waits until each of their threads is in one of `states`.
     fn signal(&self, processes: &[Process], signal: Signal, states: &str) -> Result<()> {
         let pids = || processes.iter().filter_map(|process| process.pid);
-        let mut paused = self.paused.hold();
-        paused.take_if(|it| signal == Signal::STOP && pids().any(|pid| pid == *it));
+        let mut paused = (signal == Signal::STOP).then(|| self.paused.hold());
+        paused.as_mut().and_then(|paused| paused.take_if(|it| pids().any(|pid| pid == *it)));
         for pid in pids().filter_map(Pid::from_raw) {
             kill_process(pid, signal)?;
         }

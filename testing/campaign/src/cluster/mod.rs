@@ -117,6 +117,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if !self.dir.join("passed").exists() {
             evidence::print_logs(&self.dir);
+            evidence::print_volumes(&self.processes().unwrap_or_default());
         }
     }
 }

@@ -1,8 +1,8 @@
-//! Pauses a cluster's servers at random, as a busy machine would.
+//! Pauses a cluster's processes at random, as a busy machine would.
 //!
-//! Invariant: one server at most is paused at a time, and one that the test has frozen stays so.
+//! Invariant: one at most is paused at a time, and one that the test has frozen stays so.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -26,7 +26,7 @@ const SWITCH: &str = "HOLDFAST_TEST_PAUSES";
 /// Longer than the silence after which a server is dropped.
 const PAUSE_MS: std::ops::RangeInclusive<u64> = 100..=300;
 
-/// The server that is paused, and that nobody else has frozen since.
+/// The process that is paused, and that nobody else has frozen since.
 #[derive(Clone, Default)]
 pub(super) struct Paused(Arc<Mutex<Option<i32>>>);
 
@@ -65,16 +65,18 @@ impl Drop for Pauses {
 fn pause_at_random(dir: &Path, gap_ms: u64, paused: &Paused, ended: &Receiver<()>, mut log: File) {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(holdfast_runtime::entropy());
     let wait = |ms| ended.recv_timeout(Duration::from_millis(ms)) == Err(RecvTimeoutError::Timeout);
-    // It can only fail if the test has killed that server.
+    // It can only fail if the test has killed that process.
     let signal = |pid, signal| Pid::from_raw(pid).map(|pid| kill_process(pid, signal));
     while wait(random.random_range(0..=2 * gap_ms)) {
         let all = LocalCluster::open(dir).map(|cluster| cluster.list()).unwrap_or_default();
-        let servers = all.into_iter().filter(|it| it.role == Role::Server);
-        let servers: Vec<_> = servers.filter_map(|it| Some((it.name, it.pid?))).collect();
-        let Some(&(ref name, pid)) = servers.choose(&mut random) else { continue };
+        // Half of the pauses fall on servers.
+        let wants_server = random.random_bool(0.5);
+        let some = all.into_iter().filter(|it| (it.role == Role::Server) == wants_server);
+        let some: Vec<_> = some.filter_map(|it| Some((it.name, it.pid?))).collect();
+        let Some(&(ref name, pid)) = some.choose(&mut random) else { continue };
         {
             let mut paused = paused.hold();
-            if !threads_are(pid, "RSD") {
+            if !threads_are(pid, "RSD") || is_being_started(pid) {
                 continue;
             }
             signal(pid, Signal::STOP);
@@ -89,4 +91,11 @@ fn pause_at_random(dir: &Path, gap_ms: u64, paused: &Paused, ended: &Receiver<()
             signal(pid, Signal::CONT);
         }
     }
+}
+
+/// If it were stopped when the command that started it ends, the kernel would send it SIGHUP.
+fn is_being_started(pid: i32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap_or_default();
+    fs::read(format!("/proc/{}/comm", parent.trim())).is_ok_and(|it| it.starts_with(b"holdfast"))
 }

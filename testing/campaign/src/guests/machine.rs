@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tempfile::TempDir;
 
-use super::{Database, Monitor};
+use super::{Database, Monitor, symptoms};
 use crate::shell::Running;
 use crate::{Cluster, eventually};
 
@@ -97,6 +97,9 @@ impl Machine {
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL", "qemu-system-x86_64"]);
         command.args("-accel tcg -M q35 -m 512 -nodefaults -display none -no-reboot".split(' '));
+        // Without room for a second processor, QEMU leaves out the guest's memory barriers, and a
+        // disk's interrupt can be lost; see journal/bug-emulated-guest-misses-an-interrupt.md.
+        command.args(["-smp", "1,maxcpus=2"]);
         let [kernel, initramfs] = image.kernel_and_initramfs();
         command.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
         // On a busy host the kernel's test of its timer fails for no fault of the timer's.
@@ -164,31 +167,8 @@ impl Machine {
         eventually("QEMU to end", || Ok(self.qemu.has_ended()?.then_some(())))
     }
 
-    /// What tells a guest that waits for its disk from one that has hung by itself.
     pub fn symptoms(&mut self) -> String {
-        let queries = ["query-status", "query-blockstats"].map(|query| {
-            let answer = self.monitor.call(query, json!({}));
-            format!(
-                "{query}: {}\n",
-                answer.map_or_else(|it| format!("{it:#}"), |it| it.to_string())
-            )
-        });
-        let tasks = self.blocked_tasks().unwrap_or_else(|error| format!("{error:#}"));
-        format!("{}blocked tasks: {tasks}", queries.concat())
-    }
-
-    /// Asks the guest's kernel by SysRq, which needs no process of the guest's to run.
-    fn blocked_tasks(&mut self) -> Result<String> {
-        let before = fs::metadata(&self.console)?.len() as usize;
-        // The first key makes the console show everything. The last one's heading marks the end.
-        for key in ["9", "w", "m"] {
-            let keys = ["alt", "sysrq", key].map(|data| json!({"type": "qcode", "data": data}));
-            self.monitor.call("send-key", json!({"keys": keys}))?;
-        }
-        eventually("the guest's kernel to answer SysRq", || {
-            let said = String::from_utf8_lossy(&fs::read(&self.console)?[before..]).into_owned();
-            Ok(said.split_once("Show Memory").map(|(tasks, _)| tasks.to_owned()))
-        })
+        symptoms(|command, arguments| self.monitor.call(command, arguments), &self.console)
     }
 
     fn answer(&mut self) -> Result<String> {

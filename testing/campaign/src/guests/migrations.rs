@@ -22,6 +22,9 @@ use crate::{Cluster, Role, Spec, eventually};
 const CHECKED_VOLUME: &str = "checked";
 /// QEMU tries again each second.
 const REDIAL: Duration = Duration::from_millis(1500);
+/// A crawling migration must not end, however slow the host, or a command's answer would go to the
+/// other machine. No running guest dirties so little. With a limit of 0, QEMU ends after one pass.
+const UNREACHABLE_DOWNTIME_MS: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -331,7 +334,7 @@ impl Trial<'_> {
                 figure("remaining")? < figure("total")? / 16 || figure("dirty-sync-count")? > 1;
             Ok(is_late.then_some(()))
         })?;
-        self.pace(1 << 14, 0)?;
+        self.pace(1 << 14, UNREACHABLE_DOWNTIME_MS)?;
         thread::sleep(Duration::from_millis(200));
         Ok(self.machine.monitor().call("query-status", json!({}))?["running"] == true)
     }
@@ -341,9 +344,8 @@ impl Trial<'_> {
         let mut devices = disks(self.plan, &self.cluster, self.next_host())?;
         devices.extend(is_held.then(|| "-S".into()));
         let (destination, uri) = Machine::receive(&self.plan.image, &self.cluster, &devices)?;
-        let monitor = self.machine.monitor();
-        monitor.call("migrate-set-parameters", json!({"max-bandwidth": 8 << 20}))?;
-        monitor.call("migrate", json!({"uri": uri}))?;
+        self.pace(8 << 20, UNREACHABLE_DOWNTIME_MS)?;
+        self.machine.monitor().call("migrate", json!({"uri": uri}))?;
         thread::sleep(Duration::from_millis(self.rng.random_range(100..500)));
         Ok(destination)
     }

@@ -9,6 +9,7 @@ mod ledger;
 mod machine;
 pub mod migrations;
 mod monitor;
+mod symptoms;
 
 use std::collections::BTreeMap;
 use std::process::Command;
@@ -26,6 +27,8 @@ pub use self::database::Database;
 use self::ledger::Ledger;
 pub use self::machine::{Image, Machine};
 pub use self::monitor::Monitor;
+pub use self::symptoms::domain_symptoms;
+use self::symptoms::symptoms;
 use crate::{Cluster, Role, Spec, eventually};
 
 const VOLUME: &str = "db";

@@ -1,0 +1,1 @@
+# An emulated guest misses an interrupt

@@ -65,7 +65,7 @@ The runtime's tests of etcd use a loopback address of their own. No such failure
 ## Tests that assumed that no server is ever late
 
 The whole suite later failed three times in four on one tree, each time in another test. Holdfast drops a server that is silent for 75 ms, and a busy machine
-silences one now and then. Repeating a test seldom shows that. So the harness now provokes it: `HOLDFAST_TEST_PAUSES` stops a random server for 100 to 300 ms at a time.
+silences one now and then. Repeating a test seldom shows that. So the harness now provokes it: `HOLDFAST_TEST_PAUSES` stops a random process for 100 to 300 ms at a time.
 The fourth failure was [a slow disk under etcd](bug-etcd-elects-nobody-on-a-slow-disk.md).
 
 ### Replaced tests
@@ -76,3 +76,6 @@ The fourth failure was [a slow disk under etcd](bug-etcd-elects-nobody-on-a-slow
 | `a_small_fleet_keeps_its_samples` | At the first healthy moment the fullest drive has under 1.1 of the mean. Former witnesses still hold blocks then. | The same limit, which it waits for. |
 | `the_first_flush_after_two_copies_freeze_waits` | No flush succeeds after the freeze. The design allows one on word from the last 2 ms. | One may, if it was sent within 2 ms of the freeze. A second follows it at once and must wait. [The bug that the old test found](bug-repeated-flush-reuses-word.md) would answer that one too. |
 | All in `corruption::` | They searched and damaged one drive after another, so a verification could repair one copy before the next was damaged. They also took each drive to have every write. | They wait until the drives have the blocks, find them all, and flip the bits while the servers are frozen. What they then expect is unchanged. |
+| `releases::` (the last cut), `…the_fastest_server_stays_off`, `everything_comes_back_after_all_of_etcd…`, `a_site_is_renumbered…`, `only_an_operator_trusts_a_lone_survivor`, and the images and cuts of `trust_without_the_third` and `gone_back::` | They cut the power or take images, and then need particular drives to vote. If one had just been dropped, its groups rightly stall. We saw that in `releases::`, and found the rest by reading. | The servers are frozen at the same instant as before. Only if the cluster is not healthy then are they thawed, and frozen again once it is. Their checks are unchanged. |
+| `migration::` (all that use `guests::migrations`) | They took a slowed migration never to end. [It could](bug-emulated-guest-misses-an-interrupt.md#a-fourth-hang-which-was-the-tests). | It cannot. Their checks are unchanged. |
+| Every emulated guest | With one possible processor, QEMU [left out its memory barriers](bug-emulated-guest-misses-an-interrupt.md). | It has room for a second, which stays absent. |

@@ -16,7 +16,7 @@ fn imaged() -> Result<(Cluster, Client)> {
     let mut cluster = Cluster::up(one_drive_each())?;
     let mut disk = connect(&cluster.volume("db", "--size 1M")?)?;
     save(&mut disk, &noise(0, MIB))?;
-    cluster.freeze(&SERVERS)?;
+    cluster.freeze_servers_while_healthy()?;
     cluster.drive_paths()?.iter().try_for_each(|drive| cluster.save_drive(drive))?;
     cluster.start(&SERVERS)?;
     cluster.wait_healthy()?;

@@ -118,6 +118,7 @@ fn only_an_operator_trusts_a_lone_survivor() -> Result<()> {
     let uri = cluster.volume("disk", "--size 16M")?;
     let data = noise(1, 16 * MIB);
     save(&mut connect(&uri)?, &data)?;
+    cluster.freeze_servers_while_healthy()?;
     cluster.cut_servers(1)?;
     cluster.drive_paths()?[..2].iter().try_for_each(|drive| cluster.wipe_drive(drive))?;
     cluster.start(&cluster.out_of_action())?;
@@ -142,7 +143,7 @@ fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
     let mut cluster = Cluster::up(one_drive_each())?;
     let (uri, drives) = (cluster.volume("disk", "--size 16M")?, cluster.drive_paths()?);
     // All of them, or a group might drop the one, and its image would then have no vote.
-    cluster.freeze(&cluster.having(Role::Server)?)?;
+    cluster.freeze_servers_while_healthy()?;
     cluster.save_drive(&drives[1])?;
     cluster.start(&cluster.out_of_action())?;
     cluster.wait_healthy()?;
@@ -150,6 +151,7 @@ fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
     // So no gateway remembers the writes. An idle group soon records that they are settled.
     cluster.run("volume detach disk")?;
     std::thread::sleep(Duration::from_secs(2));
+    cluster.freeze_servers_while_healthy()?;
     cluster.cut_servers(1)?;
     cluster.wipe_drive(&drives[0])?;
     if is_an_image {

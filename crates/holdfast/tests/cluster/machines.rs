@@ -112,6 +112,7 @@ fn a_site_is_renumbered_with_its_etcd_and_then_without() -> Result<()> {
     save(&mut open(&cluster, "db")?, &data)?;
     for (network, loses_etcd) in [(8, false), (9, true)] {
         cluster.wait_healthy()?;
+        cluster.freeze_servers_while_healthy()?;
         cluster.cut_everything(1)?;
         renumber(&cluster, network)?;
         if loses_etcd {

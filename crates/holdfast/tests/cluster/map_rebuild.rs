@@ -98,6 +98,7 @@ fn everything_comes_back_after_all_of_etcd_and_every_process_is_lost() -> Result
         cluster.run(command)?;
     }
 
+    cluster.freeze_servers_while_healthy()?;
     cluster.cut_everything(1)?;
     destroy_etcd(&mut cluster)?;
     start_all_but(&mut cluster, &["server2", "server3"])?;

@@ -117,6 +117,7 @@ fn everything_loses_power_and_the_fastest_server_stays_off() -> Result<()> {
             process.drives.iter().try_for_each(|drive| set_faults(drive, Faults::slow(delay)))?;
         }
         load.wait_for_service()?;
+        cluster.freeze_servers_while_healthy()?;
         cluster.cut_everything(round)?;
         load.reboot()?;
         cluster.drive_paths()?.iter().try_for_each(|drive| set_faults(drive, Faults::default()))?;

@@ -230,6 +230,7 @@ impl Release {
         ensure!(repaired == 0, "{repaired} blocks needed repair");
 
         // The server that was away must now answer for its share, since another rack stays dark.
+        self.cluster.freeze_servers_while_healthy()?;
         self.cluster.cut_everything(9)?;
         let is_lit = |it: &Process| it.role != Role::Server || !it.is_in_rack(2);
         self.cluster.start(&self.cluster.names(is_lit)?)?;

@@ -43,6 +43,24 @@ impl Cluster {
         Ok(())
     }
 
+    /// Freezes the servers at once, if every group counts three copies, or else as soon as all do. Call it
+    /// before a cut after which some drives must do without the others. On a busy machine one of them may
+    /// just have been dropped, and its groups would then rightly stall.
+    pub fn freeze_servers_while_healthy(&mut self) -> Result<()> {
+        let mut servers = self.processes()?;
+        servers.retain(|it| it.role == Role::Server);
+        eventually("a moment of health", || {
+            self.freeze_at_once(&servers)?;
+            if self.status().is_ok_and(|it| it.healthy) {
+                return Ok(Some(()));
+            }
+            self.thaw_at_once(&servers)?;
+            self.wait_healthy().map(|()| None)
+        })?;
+        self.frozen.extend(servers.into_iter().filter(|it| it.pid.is_some()).map(|it| it.name));
+        Ok(())
+    }
+
     /// For a moment that will not wait for the processes to be looked up. Follow it with a power
     /// cut, or with [`Self::thaw_at_once`].
     pub fn freeze_at_once(&self, processes: &[Process]) -> Result<()> {

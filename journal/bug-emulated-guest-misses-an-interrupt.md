@@ -15,11 +15,11 @@ QEMU 10.0.2 with Debian 12's kernel, on a busy machine:
 | | `-smp 1` | `-smp 1,maxcpus=2` |
 |---|--:|--:|
 | A process in the guest and one on the host each write a word, make that barrier and read the other's. Rounds in which neither saw the other, of 2,000,000 | 25,534 | 0 |
-| Three threads read through a gateway, over vhost-user | 1 hang in 1.5 million reads | 0 in 1.0 million |
-| They read from a minimal backend in C, which aims each second answer at the moment when the guest writes that index | 4 hangs in 64,000 tries | CONTROL |
+| Three threads read through a gateway, over vhost-user | 1 hang in 1.6 million reads | 0 in 1.0 million |
+| They read from a minimal backend in C, which aims each second answer at the moment when the guest writes that index | 4 hangs in 48,000 tries | 0 in 646,000 |
 
 In the hang with a gateway, the ring showed 23,900 requests offered and answered, and the guest halted, wanting an interrupt after 23,897. The minimal backend left the same picture.
-That backend did not hang in 400,000 answers at random moments, so the window is a few nanoseconds. Slowing the guest's write, by fighting over its cache line, did not widen it.
+That backend did not hang in 500,000 answers at random moments, so the window is a few nanoseconds. Slowing the guest's write, by fighting over its cache line, did not widen it.
 
 The three old hangs left no rings to look at. So we have shown a cause that fits them all, and not that it was theirs.
 

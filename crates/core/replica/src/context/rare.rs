@@ -59,6 +59,7 @@ rare_paths! {
     BlocksMergedDown "blocks merged down",
     ObjectPruned "object pruned",
     CopyDropped "copy dropped after a flattening was called off",
+    PrunesExchanged "census spared by lists of prunes",
     PrunedObjectPulled "pruned object found by a sync",
     ReadWaitedForLease "read waited for the lease",
     TakeoverWaitedForLease "volume takeover waited for the lease",

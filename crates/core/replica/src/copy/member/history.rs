@@ -8,6 +8,7 @@ use holdfast_block::{Epoch, Time, Version};
 use holdfast_store::{Refusal, Ticket};
 use holdfast_wire::peer::{Delta, Follow, Operation};
 
+use super::prunes::Prunes;
 use crate::context::Context;
 use crate::copy::metadata::{self, HardState, Intact};
 
@@ -24,6 +25,7 @@ pub struct History {
     pub caught_up_in: Epoch,
     /// Of the last activation or delta.
     pub sealed: Option<Ticket>,
+    pub prunes: Prunes,
     save_at: Time,
     blocks_since_save: u64,
 }
@@ -36,6 +38,7 @@ impl History {
             unbroken: false,
             caught_up_in: Epoch::ZERO,
             sealed: None,
+            prunes: Prunes::default(),
             save_at: Time::default(),
             blocks_since_save: 0,
         }

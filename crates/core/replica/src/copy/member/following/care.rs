@@ -48,6 +48,9 @@ impl Following {
         self.applier.expect(cx, header)?;
         self.settle(cx, header, history)?;
         history.note_pruning(cx, &operation, header.settled)?;
+        if let Operation::Prune { object } = operation {
+            history.prunes.note(self.applier.position().epoch.at(header.sequence), object);
+        }
         let (blocks, watchers) = (operation.data_blocks(), (&mut self.catch_up, &mut self.repairs));
         self.applier.apply(cx, (header.sequence, report_held), blocks, |cx, version, terms| {
             submit(cx, operation, (version, terms), watchers, damage)

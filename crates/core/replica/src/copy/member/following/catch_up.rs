@@ -32,6 +32,8 @@ pub struct CatchUp {
     gap_filled_at: Option<Version>,
     /// The history that the sync leads to.
     lineage: Lineage,
+    /// It applies the operations after this one itself.
+    joined: Version,
     source_pruned_through: Version,
     source_shared_by_three: Version,
     /// The furthest that any source had got when it answered.
@@ -76,7 +78,8 @@ impl CatchUp {
             }
             if !cx.is_standby() {
                 let is_voter = votes::votes(record, cx.me(), own);
-                syncs.push(Sync::start(cx, follow, &history.hard_state, is_voter));
+                let sync = Sync::start(cx, follow, &history.hard_state, is_voter);
+                syncs.push(sync.knowing(cx, &history.prunes));
             }
         }
         // A joiner is sent only what is saved.
@@ -90,6 +93,7 @@ impl CatchUp {
             delta,
             gap_filled_at: undo::gap_filled_at(history, &follow.roll_forward),
             lineage: follow.lineage.clone(),
+            joined: epoch.at(follow.after),
             source_pruned_through: follow.pruned_through,
             source_shared_by_three: follow.shared_by_three,
             source_head: Version::ZERO,
@@ -176,7 +180,10 @@ impl CatchUp {
     ) -> Result<bool, Broken> {
         let mut has_news = false;
         // Ahead of the first removal, which a crash must not leave behind without it.
-        if matches!(&self.stage, Stage::Syncing(sync) if sync.has_met_a_merge) {
+        if let Stage::Syncing(sync) = &mut self.stage
+            && sync.has_met_a_merge
+        {
+            sync.share_prunes(&mut history.prunes);
             history.inherit_pruning(cx, self.source_pruned_through)?;
         }
         while let Stage::Syncing(sync) = &mut self.stage
@@ -263,6 +270,7 @@ impl CatchUp {
         assert!(!cx.is_standby(), "a standby is never whole");
         (history.caught_up_in, history.hard_state.intact) = (epoch, Intact::ToItsHead);
         history.hard_state.doubt.0 = Doubt::NONE;
+        history.prunes.resume_from(self.joined);
         if !self.lineage.contains(history.hard_state.settled) {
             history.hard_state.settled = Version::ZERO;
         }

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::copy::member::comparison::Comparison;
 use crate::copy::member::damage::Damage;
 use crate::copy::member::history::History;
+use crate::copy::member::prunes::Prunes;
 use crate::copy::member::pull::{Goal, Pull};
 use crate::copy::member::search::Search;
 
@@ -72,17 +73,13 @@ impl Repairs {
         &mut self,
         cx: &mut Context,
         (position, settled): (Position, Version),
-        history: &History,
+        history: &mut History,
         damage: &mut Damage,
     ) -> Result<(), Refusal> {
         if damage.has_suspects() {
             let of_delta = history.delta.map_or(Version::ZERO, |it| it.settled);
-            self.repair(
-                cx,
-                position,
-                settled.max(history.hard_state.settled).max(of_delta),
-                damage,
-            )?;
+            let settled = settled.max(history.hard_state.settled).max(of_delta);
+            self.repair(cx, (position, settled), &mut history.prunes, damage)?;
         }
         self.comparison.take_if(|it| it.advance(cx, position, &mut damage.disagreements));
         self.search.advance(cx, position.epoch, damage);
@@ -92,8 +89,8 @@ impl Repairs {
     fn repair(
         &mut self,
         cx: &mut Context,
-        position: Position,
-        settled: Version,
+        (position, settled): (Position, Version),
+        prunes: &mut Prunes,
         damage: &mut Damage,
     ) -> Result<(), Refusal> {
         let mut next = 0;
@@ -119,6 +116,8 @@ impl Repairs {
                 break;
             }
             if self.repairs.iter().all(|pull| pull.object != object) {
+                // Its source may be ahead by a prune that never arrives here.
+                prunes.note(position.epoch.at(u64::MAX), object);
                 let mut pull = Pull::start(cx, object, blocks, Goal::Repair);
                 pull.saved_through = settled;
                 self.repairs.push(pull);

@@ -9,7 +9,8 @@
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
 //! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`], [`starts`], [`answers`] and [`councils`] to
 //! models of their own. So is [`attachments`], which alone takes some of its steps from the product.
-//! [`seals`] and [`shadows`] judge a drive's last write, and [`marks`] a group that has gone back.
+//! [`seals`] and [`shadows`] judge a drive's last write, [`marks`] a group that has gone back, and
+//! [`planned`] changes of members and of the lead that need no peering.
 
 pub mod answers;
 pub mod attachments;
@@ -18,6 +19,7 @@ pub mod councils;
 pub mod erasure;
 pub mod marks;
 mod peering;
+pub mod planned;
 pub mod proofs;
 mod properties;
 pub mod quorums;

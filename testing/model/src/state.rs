@@ -13,6 +13,13 @@ pub type Epoch = (u8, u8);
 /// Epoch, then sequence.
 pub type Version = (Epoch, u8);
 
+/// A change of members within an epoch adds this to the sequence, so that a version names its config.
+pub const CHANGE: u8 = 16;
+
+pub fn config_of(((config, _), sequence): Version) -> u8 {
+    config + sequence / CHANGE
+}
+
 /// A set of copies, one bit each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Set(pub u8);
@@ -22,6 +29,10 @@ impl Set {
 
     pub fn of(test: impl Fn(usize) -> bool) -> Self {
         Self((0..COPIES).filter(|&copy| test(copy)).map(|copy| 1 << copy).sum())
+    }
+
+    pub fn with(copies: impl IntoIterator<Item = usize>) -> Self {
+        Self(copies.into_iter().fold(0, |set, copy| set | 1 << copy))
     }
 
     pub fn has(self, copy: usize) -> bool {

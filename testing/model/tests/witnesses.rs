@@ -16,6 +16,7 @@ const ONE_DROP: Bounds = Bounds {
     lone_survivor: false,
     all_take_deltas: false,
     only_witnesses_change: false,
+    changes_in_epoch: false,
     old_images: 1,
 };
 const TWO_SWAPS: Bounds = Bounds { standbys: 2, writes: 1, swaps: 2, ..ONE_DROP };
@@ -33,6 +34,13 @@ const A_WITNESS_RETURNS: Bounds = Bounds { writes: 1, swaps: 3, peerings: 3, ..T
 const WITNESSES_TAKE_TURNS: Bounds =
     Bounds { writes: 2, only_witnesses_change: true, ..A_WITNESS_RETURNS };
 const TWO_LOST_IN_TURN: Bounds = Bounds { all_take_deltas: true, ..LONE_SURVIVOR };
+const DROP_IN_EPOCH: Bounds = Bounds { changes_in_epoch: true, writes: 1, peerings: 1, ..TWO_LOST };
+const TWO_WRITES_IN_EPOCH: Bounds = Bounds { writes: 2, peerings: 0, ..DROP_IN_EPOCH };
+const OUT_AND_BACK_IN_EPOCH: Bounds = Bounds { swaps: 2, peerings: 0, ..DROP_IN_EPOCH };
+const BACK_AFTER_A_FAILURE: Bounds = Bounds { swaps: 2, old_images: 0, ..DROP_IN_EPOCH };
+const TWO_WITNESSES_IN_EPOCH: Bounds = Bounds { standbys: 2, peerings: 0, ..BACK_AFTER_A_FAILURE };
+const LONE_IN_EPOCH: Bounds =
+    Bounds { standbys: 0, swaps: 2, lone_survivor: true, ..DROP_IN_EPOCH };
 
 fn check(bounds: Bounds, without: Option<Rule>) -> Verdict<Step> {
     let verdict = Witnesses { bounds, without }.check(2);
@@ -64,6 +72,12 @@ holds! {
     holds_when_they_are_lost_after_a_second_swap: TWO_LOST_AFTER_SWAPS, reaching "an old copy and a standby restore a saved write";
     holds_when_they_are_lost_after_a_witness_is_replaced: TWO_WITNESSES_AND_AN_IMAGE, reaching "an old copy and two standbys restore a saved write";
     holds_when_a_witness_is_named_again: WITNESSES_TAKE_TURNS, reaching "an old copy and two standbys restore a saved write";
+    holds_for_a_drop_within_an_epoch: DROP_IN_EPOCH, reaching "a witness that was named within the epoch repairs an old image";
+    holds_for_writes_on_both_sides_of_a_change: TWO_WRITES_IN_EPOCH, reaching "an old copy and a standby restore a saved write";
+    holds_when_a_copy_goes_and_returns_within_an_epoch: OUT_AND_BACK_IN_EPOCH, reaching "a copy votes that was counted within its epoch";
+    holds_when_a_failed_copy_returns_within_an_epoch: BACK_AFTER_A_FAILURE, reaching "a copy votes that was counted within its epoch";
+    holds_when_the_witness_is_replaced_within_an_epoch: TWO_WITNESSES_IN_EPOCH, reaching "an old copy and a standby restore a saved write";
+    holds_when_a_survivors_witness_is_counted_within_an_epoch: LONE_IN_EPOCH, reaching "a copy votes that was counted within its epoch";
     holds_when_they_are_lost_in_turn: TWO_LOST_IN_TURN, reaching "an old copy and a standby restore a saved write";
 }
 
@@ -105,4 +119,11 @@ fails! {
     fails_if_a_witness_forgets_its_earlier_delta: WitnessKeepsItsStretches within WITNESSES_TAKE_TURNS;
     fails_if_a_stretch_covers_a_gap: StretchEndsAtTheGap within WITNESSES_TAKE_TURNS;
     fails_if_deltas_are_joined_across_a_gap: JoinedDeltasMeet within TWO_WITNESSES_AND_AN_IMAGE;
+    fails_if_a_change_is_judged_as_release_3_would: VersionsNameTheirConfig within DROP_IN_EPOCH;
+    fails_if_a_change_reaches_back: EarlierWritesKeepTheirDrives within DROP_IN_EPOCH;
+    fails_if_a_change_waits_only_for_the_new_drives: ChangeWaitsForBoth within DROP_IN_EPOCH;
+    fails_if_a_copy_is_counted_before_it_is_whole: CountedOnlyOnceWhole within OUT_AND_BACK_IN_EPOCH;
+    fails_if_a_standby_begins_at_the_change: NamedOnlyOnceFollowing within DROP_IN_EPOCH;
+    fails_if_a_late_witness_supplies_the_whole_epoch: SecondReachesBack within DROP_IN_EPOCH;
+    fails_if_a_copy_skips_operations_in_silence: SkipIsRecorded within TWO_WITNESSES_IN_EPOCH;
 }

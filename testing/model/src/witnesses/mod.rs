@@ -7,6 +7,7 @@
 //! leave one epoch able to write at a time, and a copy activates an epoch only once it is identical
 //! to the authority. Every vote is taken as if all drives had just restarted, which is the hard case.
 
+mod in_epoch;
 mod properties;
 mod state;
 mod steps;
@@ -73,6 +74,20 @@ pub enum Rule {
     DeltaLeavesTheHead,
     /// It is recorded only once the writes that it skipped, as still to arrive, have arrived.
     DeltaAwaitsWhatItSkipped,
+    /// A version names the config that its operation waited for, which release 3 takes to be its epoch's.
+    VersionsNameTheirConfig,
+    /// A change within an epoch leaves the operations before it waiting for the old drives.
+    EarlierWritesKeepTheirDrives,
+    /// The change itself waits for the old drives and the new.
+    ChangeWaitsForBoth,
+    /// A copy is counted within an epoch only once it has caught up in that epoch.
+    CountedOnlyOnceWhole,
+    /// A standby is named within an epoch only once it follows it, from a delta.
+    NamedOnlyOnceFollowing,
+    /// A witness that joined in the middle of an epoch rolls forward no voter from before then.
+    SecondReachesBack,
+    /// A copy that skips operations of an epoch which it has activated records that first.
+    SkipIsRecorded,
 }
 
 /// How many of each event one run may contain.
@@ -88,6 +103,8 @@ pub struct Bounds {
     pub all_take_deltas: bool,
     /// Whether the first two copies always count and answer, so that longer runs can be searched.
     pub only_witnesses_change: bool,
+    /// Whether a running epoch may take up the next record, instead of ending. It needs `all_take_deltas`.
+    pub changes_in_epoch: bool,
     /// Drives that may go back to an earlier image of themselves. Nothing exposes the first; the
     /// count of starts exposes the second.
     pub old_images: u8,

@@ -3,15 +3,15 @@
 //! Invariant: these only look; they are the same whichever rule is left out.
 
 use super::Witnesses;
-use super::state::{Contents, DRIVES, LOST, MEMBERS, State};
-use crate::state::Set;
+use super::state::{Contents, DRIVES, LOST, MEMBERS, State, Term};
+use crate::state::{Set, config_of};
 
 type Named = (&'static str, fn(&Witnesses, &State) -> bool);
 
 const EVERYONE: Set = Set((1 << DRIVES) - 1);
 const WITHOUT_TWO_COPIES: Set = Set(EVERYONE.0 & !0b11);
 
-pub const ALWAYS: [Named; 5] = [
+pub const ALWAYS: [Named; 6] = [
     ("saved means saved, whoever answers", saved_means_saved),
     ("a power cut needs no operator", |model, state| {
         state.old_images > 0 || model.choose(state, EVERYONE).is_some()
@@ -19,9 +19,23 @@ pub const ALWAYS: [Named; 5] = [
     ("nor does one drive that fails to return from it", one_lost_drive_needs_no_operator),
     ("nor does a lone survivor that fails to return", a_lost_survivor_needs_no_operator),
     ("two lost copies lose no group", two_lost_copies_lose_no_group),
+    ("a drive that lacks the next operation proves it unsaved", lacking_proves_unsaved),
 ];
 
-pub const SOMETIMES: [Named; 6] = [
+pub const SOMETIMES: [Named; 8] = [
+    ("a witness that was named within the epoch repairs an old image", |model, state| {
+        let is_repaired = |voter: usize| {
+            let head = state.drives[voter].contents.head;
+            config_of(head) < config_of(state.saved.head)
+                && head.0 == state.saved.head.0
+                && model.choose(state, Set(1 << voter | 1 << MEMBERS)).is_some()
+        };
+        state.voters().any(is_repaired)
+    }),
+    ("a copy votes that was counted within its epoch", |_, state| {
+        let was_late = |term: &Term| state.drives[term.drive].activated.0 < term.since;
+        state.etcd.counted().any(|term| was_late(term) && state.voters().any(|it| it == term.drive))
+    }),
     ("an old copy and two standbys restore a saved write", |model, state| {
         let restores =
             |answering| !model.successions(state, answering, Some(MEMBERS + 1)).is_empty();
@@ -80,6 +94,24 @@ fn saved_means_saved(model: &Witnesses, state: &State) -> bool {
     })
 }
 
+/// Writes in doubt and damaged tails are judged so: by the drives of the config that a head names.
+fn lacking_proves_unsaved(model: &Witnesses, state: &State) -> bool {
+    let Some(running) = state.running.as_ref().filter(|_| model.bounds.changes_in_epoch) else {
+        return true;
+    };
+    let heads = running.log.iter().map(|operation| operation.version);
+    let mut before_saved =
+        [(running.epoch, 0)].into_iter().chain(heads).take(running.reached(state.saved.head));
+    before_saved.all(|head| {
+        let config = config_of(head);
+        let covers = |it: &&Term| it.since <= config && it.until.is_none_or(|end| config < end);
+        // One that has erased itself shows nothing.
+        let mut asked =
+            state.etcd.terms.iter().filter(covers).filter(|it| running.following.has(it.drive));
+        asked.all(|term| state.drives[term.drive].contents.head > head)
+    })
+}
+
 /// The group dropped its third copy for a witness, and has only changed its witness since.
 fn two_lost_copies_lose_no_group(model: &Witnesses, state: &State) -> bool {
     let record = &state.etcd;
@@ -89,7 +121,8 @@ fn two_lost_copies_lose_no_group(model: &Witnesses, state: &State) -> bool {
     let restores = |it| !model.successions(state, WITHOUT_TWO_COPIES, Some(it)).is_empty();
     !model.bounds.all_take_deltas
         || !is_one_out
-        || model.bounds.lone_survivor && !record.awaits(MEMBERS)
+        || model.bounds.lone_survivor
+            && !record.awaited().any(|it| (it.drive, it.since) == (MEMBERS, 2))
         || state.third_copy_erased
         || state.old_images > 0
         || (0..DRIVES).any(restores)

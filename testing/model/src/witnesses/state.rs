@@ -3,7 +3,7 @@
 //! Invariant: a drive is only what a power cut would leave of it. A write that is still in its
 //! cache is one that has not reached it.
 
-use crate::state::{Epoch, Version};
+use crate::state::{CHANGE, Epoch, Set, Version, config_of};
 
 /// The first drives are members, and the rest are standbys.
 pub const MEMBERS: usize = 3;
@@ -37,6 +37,14 @@ impl Record {
         self.awaited().filter(|term| !term.is_witness)
     }
 
+    pub fn awaited_set(&self) -> Set {
+        Set::with(self.awaited().map(|term| term.drive))
+    }
+
+    pub fn counted_set(&self) -> Set {
+        Set::with(self.counted().map(|term| term.drive))
+    }
+
     pub fn has_one_whole_copy(&self) -> bool {
         self.counted().count() == 1
     }
@@ -58,8 +66,11 @@ pub struct Contents {
 }
 
 impl Contents {
-    pub fn apply(&mut self, version: Version, block: usize) {
-        (self.head, self.blocks[block]) = (version, version);
+    pub fn apply(&mut self, &Operation { version, block, .. }: &Operation) {
+        self.head = version;
+        if let Some(block) = block {
+            self.blocks[block] = version;
+        }
     }
 }
 
@@ -73,6 +84,8 @@ pub struct Drive {
     pub stretch: Option<(Version, Version)>,
     /// It holds every write up to this one, whatever has become of its head since.
     pub settled: Version,
+    /// Its head has jumped, and it has yet to pull what lies between.
+    pub has_gap: bool,
 }
 
 /// At the start of `epoch`, the drive held every block that was newer than `base`.
@@ -86,17 +99,23 @@ pub struct Delta {
 
 impl Drive {
     pub fn is_whole_through(&self, base: Version) -> bool {
-        self.contents.head.0 <= self.activated && self.contents.head >= base
+        !self.has_gap && self.contents.head.0 <= self.activated && self.contents.head >= base
     }
 
     /// Whether it has every write from its delta's base up to `version`.
     pub fn delta_reaches(&self, version: Version) -> bool {
         let head = self.contents.head;
-        self.delta.is_some_and(|delta| head.0 <= delta.epoch && head >= version)
+        !self.has_gap && self.delta.is_some_and(|delta| head.0 <= delta.epoch && head >= version)
     }
 
     pub fn has_served_since(&self, config: u8) -> bool {
-        self.activated.max(self.contents.head.0).0 >= config
+        self.activated.0.max(config_of(self.contents.head)) >= config
+    }
+
+    /// The config of the epoch that it has activated, or of the last change that it has taken in that epoch.
+    pub fn config(&self) -> u8 {
+        let head = self.contents.head;
+        if head.0 == self.activated { config_of(head) } else { self.activated.0 }
     }
 }
 
@@ -104,11 +123,47 @@ impl Drive {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Running {
     pub epoch: Epoch,
+    /// The next operation waits for the drives of this.
     pub record: Record,
     /// What the authority held.
     pub start: Contents,
-    /// The block that each write goes to.
-    pub log: Vec<usize>,
+    pub log: Vec<Operation>,
+    /// Those of them that writes do not wait for are sent only what is saved.
+    pub following: Set,
+    /// Those that the primary knows to have everything up to their heads.
+    pub whole: Set,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Operation {
+    pub version: Version,
+    /// `None` for a change of members.
+    pub block: Option<usize>,
+    pub awaited: Set,
+    /// From this operation on.
+    pub counted: Set,
+}
+
+impl Running {
+    pub fn new(epoch: Epoch, record: Record, start: Contents) -> Self {
+        let (following, whole) = (record.awaited_set(), record.counted_set());
+        Self { epoch, record, start, log: Vec::new(), following, whole }
+    }
+
+    /// How many of its operations lie at or before this version.
+    pub fn reached(&self, (epoch, sequence): Version) -> usize {
+        if epoch == self.epoch { usize::from(sequence % CHANGE) } else { 0 }
+    }
+
+    pub fn next_version(&self) -> Version {
+        (self.epoch, self.log.last().map_or(0, |last| last.version.1) + 1)
+    }
+
+    pub fn after(&self, operations: usize) -> Contents {
+        let mut contents = self.start;
+        self.log[..operations].iter().for_each(|operation| contents.apply(operation));
+        contents
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -144,7 +199,7 @@ impl State {
         Self {
             etcd: record.clone(),
             drives: std::array::from_fn(|it| if it < MEMBERS { member } else { Drive::default() }),
-            running: Some(Running { epoch, record, start, log: Vec::new() }),
+            running: Some(Running::new(epoch, record, start)),
             saved: start,
             base: start.head,
             shared_by_three: start.head,
@@ -157,11 +212,11 @@ impl State {
         }
     }
 
-    /// The counted copies that have activated an epoch since they became counted.
+    /// The counted copies that have activated an epoch, or taken a change, since they became counted.
     pub fn voters(&self) -> impl Iterator<Item = usize> {
         let votes = |term: &&Term| {
             let drive = &self.drives[term.drive];
-            drive.activated.0 >= term.since && !drive.outdated
+            drive.config() >= term.since && !drive.outdated
         };
         self.etcd.counted().filter(votes).map(|term| term.drive)
     }

@@ -2,7 +2,9 @@
 //!
 //! Invariant: a step that returns `None` is not possible in that state.
 
-use super::state::{BLOCKS, Delta, Drive, LOST, MEMBERS, Running, State, Term};
+use super::state::{
+    BLOCKS, Contents, Delta, Drive, LOST, MEMBERS, Operation, Running, State, Term,
+};
 use super::{Rule, Witnesses};
 use crate::state::Set;
 use crate::steps::require;
@@ -41,6 +43,16 @@ pub enum Step {
         counted: Set,
         witnesses: Set,
     },
+    /// A drive that writes do not wait for begins to follow. A standby takes a delta from here on.
+    Invite {
+        drive: usize,
+    },
+    /// A member that follows has pulled all that it lacked.
+    CatchUp {
+        drive: usize,
+    },
+    /// The primary numbers an operation that takes up the next record.
+    Change,
     Erase {
         drive: usize,
     },
@@ -66,12 +78,16 @@ impl Witnesses {
         }
         steps.extend((0..BLOCKS).map(|block| Step::Write { block }));
         steps.push(Step::RestoreImage);
+        steps.extend(self.bounds.changes_in_epoch.then_some(Step::Change));
         for drive in 0..MEMBERS + self.bounds.standbys {
             steps.extend([Step::Activate { drive }, Step::Flush { drive }]);
             steps.extend([Step::Erase { drive }, Step::TakeImage { drive }]);
             steps.push(Step::TakeDelta { drive });
             if self.bounds.all_take_deltas {
                 steps.push(Step::WidenDelta { drive });
+            }
+            if self.bounds.changes_in_epoch {
+                steps.extend([Step::Invite { drive }, Step::CatchUp { drive }]);
             }
             if self.bounds.lone_survivor && drive < MEMBERS {
                 steps.extend((0..BLOCKS).map(|block| Step::Pull { drive, block }));
@@ -95,27 +111,34 @@ impl Witnesses {
                 // A run ends with a lost block, so the properties need excuse none that is older.
                 require(!start.blocks.contains(&LOST))?;
                 let (epoch, record) = ((state.etcd.config, 2 + state.peerings), state.etcd.clone());
-                state.running = Some(Running { epoch, record, start, log: Vec::new() });
+                state.running = Some(Running::new(epoch, record, start));
             }
             Step::Activate { drive } => {
-                let Running { epoch, ref record, start, .. } = *state.running.as_ref()?;
-                require(record.counts(drive) && state.drives[drive].activated < epoch)?;
+                let Running { epoch, ref record, start, ref log, .. } = *state.running.as_ref()?;
+                require(
+                    log.is_empty() && record.counts(drive) && state.drives[drive].activated < epoch,
+                )?;
                 state.drives[drive] =
                     Drive { activated: epoch, contents: start, ..Drive::default() };
             }
-            Step::TakeDelta { drive } => self.take_delta(state, drive)?,
+            Step::TakeDelta { drive } => {
+                let running = state.running.as_ref().filter(|it| it.following.has(drive))?;
+                require(self.owes_delta(running, drive, &state.drives[drive]))?;
+                self.take_delta(state, drive, running.start)?;
+            }
             Step::WidenDelta { drive } => self.widen_delta(state, drive)?,
             Step::Write { block } => {
-                let running =
-                    state.running.as_mut().filter(|_| state.writes < self.bounds.writes)?;
-                let is_active = |term: &Term| state.drives[term.drive].activated == running.epoch;
-                require(running.record.counted().all(is_active))?;
-                let owes = |(drive, own)| self.owes_delta(running, drive, own);
-                let must_wait = state.drives.iter().enumerate().any(owes);
-                require(!must_wait || !self.obeys(Rule::WritesWaitForTheDelta))?;
-                running.log.push(block);
+                require(state.writes < self.bounds.writes && self.is_serving(state))?;
+                let running = state.running.as_mut()?;
+                let (awaited, counted) =
+                    (running.record.awaited_set(), running.record.counted_set());
+                let (version, block) = (running.next_version(), Some(block));
+                running.log.push(Operation { version, block, awaited, counted });
                 state.writes += 1;
             }
+            Step::Invite { drive } => self.invite(state, drive)?,
+            Step::CatchUp { drive } => self.catch_up(state, drive)?,
+            Step::Change => self.change(state)?,
             Step::Flush { drive } => self.flush(state, drive)?,
             Step::Pull { drive, block } => {
                 let running = state.running.as_ref()?;
@@ -131,6 +154,7 @@ impl Witnesses {
                 require(drive >= MEMBERS && !state.etcd.awaits(drive) && is_relieved)?;
                 // It has heard of this config, so it takes nothing more from an earlier one.
                 state.running.take_if(|running| running.record.awaits(drive));
+                state.running.iter_mut().for_each(|running| running.following.put(drive, false));
                 state.third_copy_erased |=
                     self.bounds.all_take_deltas && state.drives[drive].delta.is_some();
                 state.drives[drive] = Drive::default();
@@ -151,6 +175,16 @@ impl Witnesses {
         Some(())
     }
 
+    pub(super) fn is_serving(&self, state: &State) -> bool {
+        let Some(running) = &state.running else { return false };
+        let is_active = |term: &Term| state.drives[term.drive].activated == running.epoch;
+        let owes = |(drive, own)| self.owes_delta(running, drive, own);
+        let must_wait = state.drives.iter().enumerate().any(owes);
+        !running.log.is_empty()
+            || running.record.counted().all(is_active)
+                && (!must_wait || !self.obeys(Rule::WritesWaitForTheDelta))
+    }
+
     /// Whether the group waits for this witness to take a delta.
     fn owes_delta(&self, running: &Running, drive: usize, own: &Drive) -> bool {
         let record = &running.record;
@@ -162,10 +196,15 @@ impl Witnesses {
             && own.delta.is_none_or(|delta| delta.epoch < running.epoch)
     }
 
-    fn take_delta(&self, state: &mut State, drive: usize) -> Option<()> {
-        let running @ &Running { epoch, ref record, start, .. } = state.running.as_ref()?;
+    /// `start` is the group's contents at the point from which the drive follows.
+    pub(super) fn take_delta(
+        &self,
+        state: &mut State,
+        drive: usize,
+        start: Contents,
+    ) -> Option<()> {
+        let &Running { epoch, ref record, .. } = state.running.as_ref()?;
         let own = &mut state.drives[drive];
-        require(self.owes_delta(running, drive, own))?;
         let saved = state.saved.head;
         let goes_on = own.delta_reaches(saved) || !self.obeys(Rule::DeltaGoesOnOnlyWithoutAGap);
         let (base, floor) = match own.delta.filter(|_| goes_on) {
@@ -189,10 +228,10 @@ impl Witnesses {
                 *own = theirs;
             }
         }
-        if own.contents.head.0 < epoch {
+        if own.contents.head.0 < epoch || own.contents.head < start.head {
             own.contents.head = start.head;
         }
-        own.delta = Some(Delta { base, is_whole, epoch });
+        (own.delta, own.has_gap) = (Some(Delta { base, is_whole, epoch }), false);
         if !self.obeys(Rule::StandbyIsNeverWhole) {
             own.settled = start.head;
         }
@@ -201,12 +240,11 @@ impl Witnesses {
 
     /// The source has every write that has been numbered, and the witness may have only the first.
     fn widen_delta(&self, state: &mut State, drive: usize) -> Option<()> {
-        let Running { epoch, ref record, start, ref log } = *state.running.as_ref()?;
+        let running @ &Running { epoch, ref record, start, .. } = state.running.as_ref()?;
         let (own, base) = (&mut state.drives[drive], state.shared_by_three);
         let delta = own.delta.filter(|delta| delta.epoch == epoch && delta.base > base)?;
         require(drive >= MEMBERS || !record.has_one_whole_copy())?;
-        let (mut source, head) = (start, own.contents.head);
-        (1..).zip(log).for_each(|(sequence, &block)| source.apply((epoch, sequence), block));
+        let (source, head) = (running.after(running.log.len()), own.contents.head);
         require(source.head == head || !self.obeys(Rule::DeltaAwaitsWhatItSkipped))?;
         for (own, theirs) in own.contents.blocks.iter_mut().zip(source.blocks) {
             if theirs.max(*own) > base && theirs <= head {
@@ -228,31 +266,36 @@ impl Witnesses {
         state.old_images = self.bounds.old_images;
     }
 
-    /// The earliest report promises the most, so a write is reported durable as soon as it may be.
     fn flush(&self, state: &mut State, drive: usize) -> Option<()> {
-        let running = state.running.as_ref().filter(|it| it.record.awaits(drive))?;
-        let flushed = |it: &Drive| match it.contents.head {
-            (epoch, sequence) if epoch == running.epoch => sequence,
-            _ => 0,
-        };
+        let running = state.running.as_ref().filter(|it| it.following.has(drive))?;
         let own = &mut state.drives[drive];
-        let next = flushed(own) + 1;
-        own.contents.apply((running.epoch, next), *running.log.get(usize::from(next) - 1)?);
+        let next = running.log.get(running.reached(own.contents.head))?;
+        let is_saved = next.version <= state.saved.head;
+        require(next.awaited.has(drive) || running.record.awaits(drive) || is_saved)?;
+        own.contents.apply(next);
         own.outdated = false;
+        if next.block.is_none() && next.counted.has(drive) {
+            *own = Drive { activated: running.epoch, contents: own.contents, ..Drive::default() };
+        }
+        self.report(state)
+    }
 
-        let is_needed = |term: &&Term| !term.is_witness || self.obeys(Rule::WaitForWitnesses);
-        let needed = running.record.awaited().filter(is_needed);
-        let durable = needed.map(|term| flushed(&state.drives[term.drive])).min()?;
-        if durable > 0 {
-            state.saved = running.start;
-            for (sequence, &block) in (1..=durable).zip(&running.log) {
-                state.saved.apply((running.epoch, sequence), block);
+    /// The earliest report promises the most, so a write is reported durable as soon as it may be.
+    pub(super) fn report(&self, state: &mut State) -> Option<()> {
+        let running = state.running.as_ref()?;
+        for (index, next) in running.log.iter().enumerate().skip(running.reached(state.saved.head))
+        {
+            let needed =
+                if self.obeys(Rule::WaitForWitnesses) { next.awaited } else { next.counted };
+            if needed.iter().any(|it| running.reached(state.drives[it].contents.head) <= index) {
+                break;
             }
+            state.saved = running.after(index + 1);
             // Only a lone survivor's witnesses look at it.
-            if self.bounds.lone_survivor && !running.record.has_one_whole_copy() {
+            if self.bounds.lone_survivor && next.counted.len() > 1 {
                 state.base = state.saved.head;
             }
-            if self.bounds.all_take_deltas && running.record.counted().count() == MEMBERS {
+            if self.bounds.all_take_deltas && next.counted.len() as usize == MEMBERS {
                 state.shared_by_three = state.saved.head;
             }
         }

@@ -96,7 +96,9 @@ impl Witnesses {
     ) -> Option<(Contents, Option<usize>)> {
         let own = &state.drives[drive];
         let epoch = own.delta.map_or(own.activated, |delta| delta.epoch);
-        let has_moved_on = own.contents.head.0 > epoch;
+        let as_voter = Drive { activated: epoch, ..*own };
+        // A write of a later epoch shows that the group has gone on without it, whichever drive has that.
+        let has_moved_on = answering.iter().any(|it| state.drives[it].contents.head.0 > epoch);
         // The operator's word is that none of the group's drives is an old image.
         let is_sworn = is_trusted && state.old_images == 0;
         let enough = match self.obeys(Rule::TwoMustShowThatNothingWasSaved) && !is_sworn {
@@ -104,11 +106,11 @@ impl Witnesses {
             false => 1,
         };
         let has_all = |config| has_all_of(state, answering, drive, config, enough);
-        if has_moved_on || !(epoch.0..=state.etcd.config).all(has_all) {
+        if has_moved_on || own.has_gap || !(as_voter.config()..=state.etcd.config).all(has_all) {
             return None;
         }
         match self.obeys(Rule::DeltaNeedsASecond) && !is_trusted {
-            true => self.second(state, answering, drive, &Drive { activated: epoch, ..*own }),
+            true => self.second(state, answering, drive, &as_voter),
             false => Some((own.contents, None)),
         }
     }

@@ -33,7 +33,7 @@ impl Witnesses {
         own: &Drive,
     ) -> Option<(Contents, Option<usize>)> {
         let mut nothing_saved_since = state.etcd.config + 1;
-        while own.activated.0 < nothing_saved_since {
+        while own.config() < nothing_saved_since {
             let reaches = |term: &&Term| {
                 term.until.is_none_or(|until| until >= nothing_saved_since)
                     || !self.obeys(Rule::PastTermsMustReachThePresent)
@@ -67,6 +67,10 @@ impl Witnesses {
             || !self.obeys(Rule::RollForward)
         {
             return Some(own.contents);
+        } else if second.delta.is_some_and(|delta| delta.base > own.contents.head)
+            && self.obeys(Rule::SecondReachesBack)
+        {
+            return None;
         } else if !self.obeys(Rule::WitnessIsNoAuthority) {
             return Some(second.contents);
         }

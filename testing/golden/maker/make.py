@@ -12,13 +12,16 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -27,8 +30,9 @@ from urllib.parse import parse_qs, urlsplit
 from disks import BLOCK, ZEROS, Disk, Model, contents
 
 HERE = Path(__file__).resolve().parent
-# Both end up in the stored bytes. No other cluster listens on this address, so a copy that dials it finds nobody.
-DIR, ADDRESS = Path("/tmp/holdfast-golden"), "127.0.51.1"
+# Both end up in the stored bytes. Each release's cluster has an address of its own in this network, so a copy that
+# dials it finds nobody, and copies of different releases can run side by side.
+DIR, NETWORK = Path("/tmp/holdfast-golden"), "127.0.51"
 NBD_PORT = 10809
 AWAY = "server1"
 A_LIFETIME = "36500d"
@@ -42,9 +46,12 @@ class Cluster:
 
     def __init__(self, program: Path) -> None:
         self.program = program
+        version = subprocess.check_output([program, "--version"], text=True)
+        self.address = f"{NETWORK}.{re.findall(r'release ([0-9]+)', version)[0]}"
         self.models: dict[str, Model] = {}
         self.guests: list[dict[str, Any]] = []
         self.put_away: list[dict[str, Any]] = []
+        self.repeats: list[dict[str, Any]] = []
         self.connected: list[Disk] = []
 
     def run(self, arguments: str, *more: str) -> str:
@@ -54,12 +61,25 @@ class Cluster:
     def ask(self, arguments: str) -> Any:
         return json.loads(self.run(arguments, "--json"))
 
+    def post_once(self, path: str, body: dict[str, Any], refusal: str) -> None:
+        """A call with a token. Its repeat must be refused in these words."""
+        manager = next(process for process in self.ask("local ps") if process["role"] == "manager")
+        tls = ssl.create_default_context(cafile=DIR / "authority/ca.pem")
+        tls.load_cert_chain(DIR / "credentials/admin-root.pem")
+        url, headers = f"https://{manager['addresses'][1]}{path}", {"content-type": "application/json"}
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+        direct.open(urllib.request.Request(url, json.dumps(body).encode(), headers)).close()
+        self.repeats.append({"path": path, "body": body, "refusal": refusal})
+
     def start(self, memory: Path) -> None:
-        (DIR / "memory").symlink_to(memory)
+        for name in ["memory", "drives"]:
+            (memory / name).mkdir(mode=0o700)
+            (DIR / name).symlink_to(memory / name)
         write_text(DIR / "host/proc/sys/kernel/random/boot_id", "00000000-0000-4000-8000-000000000001\n")
         subprocess.run(["cc", "-shared", "-fPIC", "-o", DIR / "host/host.so", HERE / "host.c"], check=True)
         # Only the first gateway listens on TCP, and only here: a copy could not know that the port is free.
-        listen = f'case $4 in */gateway1.toml) set -- "$@" --nbd-plain --nbd-listen {ADDRESS}:{NBD_PORT} ;; esac\n'
+        tcp = f"{self.address}:{NBD_PORT}"
+        listen = f'case $4 in */gateway1.toml) set -- "$@" --nbd-plain --nbd-listen {tcp} ;; esac\n'
         write_text(DIR / "host/on-host.sh", listen + (HERE / "on-host.sh").read_text())
         self.run(
             f"local up --detach --dir {DIR} --servers-per-rack 2 --shards-per-server 2 --gateways 2 "
@@ -67,7 +87,7 @@ class Cluster:
             "--role-exec=gateway=sh host/on-host.sh",
             "--role-exec=server=env LD_PRELOAD=host/host.so",
             "--set=server.host-id=golden",
-            *(f"--rack-address=rack{rack}={ADDRESS}" for rack in (1, 2, 3)),
+            *(f"--rack-address=rack{rack}={self.address}" for rack in (1, 2, 3)),
         )
 
     def create(self, name: str, mib: int = 16, options: str = "") -> None:
@@ -191,7 +211,9 @@ def store_layers(cluster: Cluster) -> None:
     cluster.run("volume delete deleted")
     del cluster.models["deleted"]
     cluster.create("blank", 1, "--cache write-through")
-    cluster.run("volume uri db@first")
+    # The second makes the export a shared one.
+    for _ in range(2):
+        cluster.run("volume uri db@first")
 
 
 def store_tenants(cluster: Cluster) -> None:
@@ -231,6 +253,24 @@ def store_tenants(cluster: Cluster) -> None:
     cluster.bring_back("named", f"volume release {attachment}", cluster.models.pop("named"))
 
 
+def store_unfinished_work(cluster: Cluster) -> None:
+    """Tokens whose volumes have moved or gone, and imports that have stopped half way."""
+    for token, (name, fate) in enumerate([("moved", "is now in another project"), ("purged", "has been purged")], 1):
+        cluster.post_once("/v1/volumes", {"name": name, "size_bytes": MIB, "token": token}, fate)
+    cluster.run("volume set moved --project acme")
+    cluster.run("volume rename moved renamed")
+    cluster.models["renamed"] = Model(MIB // BLOCK)
+    cluster.run("volume delete purged")
+
+    cluster.create("mixture", 4)
+    with cluster.tool("mixture") as disk:
+        disk.scatter("mixture", 0)
+    cluster.run("volume detach mixture")
+    cluster.run("volume attach mixture --holder unfinished-import/since-then")
+    cluster.run("volume release", cluster.ask("volume show mixture")["attachments"][0]["id"])
+    cluster.bring_back("mixture", "volume accept-partial mixture", cluster.models.pop("mixture"))
+
+
 def store_credentials(cluster: Cluster) -> None:
     cluster.run(f"credential rotate --all --valid-for {A_LIFETIME}")
     confined = ["nbd-client backup --volume db", "project acme", "backup nightly --volume tenant"]
@@ -260,7 +300,8 @@ def start_guests(cluster: Cluster) -> dict[str, Disk]:
 
     cluster.create("remote")
     export = urlsplit(cluster.run("volume uri remote")).path[1:]
-    writers["remote"] = Disk(cluster.models["remote"], socket.create_connection((ADDRESS, NBD_PORT)), export, True)
+    link = socket.create_connection((cluster.address, NBD_PORT))
+    writers["remote"] = Disk(cluster.models["remote"], link, export, True)
 
     for name in ["migrating", "migrated"]:
         cluster.create(name)
@@ -282,7 +323,7 @@ def describe(cluster: Cluster) -> dict[str, Any]:
 
     # Any schedule takes another snapshot some day.
     of_snapshots = [f"snapshot list {name}" for name in cluster.models if "@" not in name and name != "scheduled"]
-    of_tenants = ["project", "labels", "serial", "schedules"]
+    of_tenants = ["project", "labels", "serial", "schedules", "unfinished", "backup_folders"]
     return {
         "volume list": pick(
             "volume list", "name", "id", "size_bytes", "cache", "limits", "gateway", "parents", *of_tenants
@@ -333,6 +374,7 @@ def fill(cluster: Cluster) -> dict[str, Any]:
     cluster.run("project set default --keep-trash 0s")
     store_layers(cluster)
     store_tenants(cluster)
+    store_unfinished_work(cluster)
     store_credentials(cluster)
     writers = start_guests(cluster)
     cluster.run("scrub --wait")
@@ -350,7 +392,9 @@ def fill(cluster: Cluster) -> dict[str, Any]:
     cut_under_load(cluster, writers)
     disks = {name: model.runs() for name, model in cluster.models.items()}
     stored = {"listings": listings, "guests": cluster.guests, "disks": disks, "put_away": cluster.put_away}
-    return {"folder": str(DIR), "away": AWAY, **stored}
+    if len(list(DIR.glob("state/*.marks"))) != 3:
+        sys.exit("a manager has saved no marks")
+    return {"folder": str(DIR), "away": AWAY, "repeats": cluster.repeats, **stored}
 
 
 def save_etcd(cluster: Cluster) -> None:

@@ -6,4 +6,4 @@
 pub mod input;
 mod values;
 
-pub use values::{fixed, values};
+pub use values::{fixed, still_read, values};

@@ -51,6 +51,13 @@ pub fn fixed(name: &str, bytes: &[u8]) {
     }
 }
 
+/// Likewise, where a later release may write other bytes. Each frozen release's must satisfy `is_read`.
+pub fn still_read(name: &str, bytes: &[u8], is_read: impl Fn(&[u8]) -> bool) {
+    for (release, text) in frozen(name, |_| hex::encode(bytes)) {
+        assert!(is_read(&hex::decode(text).unwrap()), "`{name}` of {release} is misread. {ADVICE}");
+    }
+}
+
 fn check_value<T>(release: Release, bytes: &[u8]) -> Result<(), &'static str>
 where
     T: Serialize + DeserializeOwned,

@@ -64,6 +64,8 @@ impl Release {
     pub const FOUR: Self = Self(4);
     /// The newest that this build knows. It can express every value.
     pub const LATEST: Self = Self::FOUR;
+    /// The oldest that this build speaks.
+    pub const PREVIOUS: Self = Self(Self::LATEST.0 - 1);
 
     /// It may be later than this build knows, as a peer's can be. It then has the latest shapes here.
     pub const fn numbered(number: u8) -> Self {

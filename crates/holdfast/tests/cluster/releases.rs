@@ -14,6 +14,7 @@ use holdfast_nbd::client::Client;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::api::refuses;
 use crate::map_rebuild::rebuild;
 use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, open, refused, save, spec};
 
@@ -27,6 +28,16 @@ struct Manifest {
     disks: BTreeMap<String, Vec<Run>>,
     #[serde(default)]
     put_away: Vec<PutAway>,
+    #[serde(default)]
+    repeats: Vec<Repeat>,
+}
+
+/// A call whose token has taken effect.
+#[derive(Deserialize)]
+struct Repeat {
+    path: String,
+    body: Value,
+    refusal: String,
 }
 
 /// A volume that can be read only after a command, such as one in the trash or in a backup.
@@ -70,6 +81,8 @@ struct Release {
     manifest: Manifest,
     has_memory: bool,
     has_projects: bool,
+    /// Once the server that was away has returned. Whatever is written from then on has the newest shapes.
+    finishes_the_upgrade: bool,
 }
 
 fn with_each_release(test: fn(&mut Release) -> Result<()>) -> Result<()> {
@@ -81,7 +94,7 @@ fn with_each_release(test: fn(&mut Release) -> Result<()>) -> Result<()> {
         let cluster = Cluster::unpack(spec(), &folder)?;
         let manifest = serde_json::from_slice(&fs::read(cluster.dir().join("manifest.json"))?)?;
         let has_projects = !folder.ends_with("release-1");
-        let mut release = Release { cluster, manifest, has_memory: true, has_projects };
+        let mut release = Release { cluster, manifest, has_memory: true, has_projects, finishes_the_upgrade: false };
         test(&mut release).with_context(|| format!("with {}", folder.display()))?;
         release.cluster.finish()?;
     }
@@ -162,6 +175,9 @@ impl Release {
                 ensure!(is_listed, "`{command}` lacks {entry:?}: {listed}");
             }
         }
+        for Repeat { path, body, refusal } in &self.manifest.repeats {
+            refuses(&self.cluster, &format!("POST {path}"), body.clone(), 409, refusal)?;
+        }
         let list_as = |holder: &str| {
             let mut list = self.cluster.command("volume list");
             let file = self.cluster.dir().join(format!("credentials/{holder}.pem"));
@@ -215,6 +231,15 @@ impl Release {
         self.manifest.disks.keys().map(read).collect()
     }
 
+    fn finish_the_upgrade(&self) -> Result<()> {
+        let active = || anyhow::Ok(json(&self.cluster, "upgrade status")?["active_release"].take());
+        let previous = holdfast_wire::Release::PREVIOUS.number();
+        ensure!(active()? == previous, "the cluster is not at the release before this build's");
+        self.cluster.run("upgrade finish")?;
+        ensure!(active()? == previous + 1, "the upgrade is not finished");
+        Ok(())
+    }
+
     /// Everything is there without the server that was away, with it, and after a further cut.
     fn check_everything(&mut self) -> Result<()> {
         self.await_service()?;
@@ -228,6 +253,9 @@ impl Release {
         ensure!(status.lost_blocks.is_empty(), "blocks are lost: {:?}", status.lost_blocks);
         let repaired: u64 = status.drives.iter().map(|it| it.counters.repaired_blocks).sum();
         ensure!(repaired == 0, "{repaired} blocks needed repair");
+        if self.finishes_the_upgrade {
+            self.finish_the_upgrade()?;
+        }
 
         // The server that was away must now answer for its share, since another rack stays dark.
         self.cluster.freeze_servers_while_healthy()?;
@@ -287,6 +315,7 @@ fn everything_is_read_back_and_the_server_that_was_away_returns() -> Result<()> 
 #[test]
 fn everything_saved_is_read_back_after_the_hypervisors_have_rebooted() -> Result<()> {
     with_each_release(|release| {
+        release.finishes_the_upgrade = true;
         release.reboot_hypervisors()?;
         release.start_every_role()?;
         release.check_everything()

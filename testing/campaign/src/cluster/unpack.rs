@@ -14,17 +14,18 @@ use anyhow::{Context, Result};
 use super::{Cluster, Process, Role, Spec};
 use crate::shell::{self, Cleanup};
 
-/// The gateways' shared memory must be on tmpfs. The script prints where it has put it.
+/// The gateways' shared memory must be on tmpfs. So must the drives, since only there do their names not
+/// depend on the machine. The script prints where it has put them.
 const UNPACK: &str = r#"cd "$1"
     tar -x --no-same-owner -f "$2/cluster.tar.xz"
     cp "$2/../maker/on-host.sh" host
     cc -shared -fPIC -o host/host.so "$2/../maker/host.c"
     memory=$(mktemp -d /dev/shm/holdfast-XXXXXX)
-    mv memory/* "$memory" && rmdir memory && ln -s "$memory" memory
+    mv memory drives "$memory" && ln -s "$memory/memory" "$memory/drives" .
     printf %s "$memory""#;
 
-/// Not in TMPDIR, which differs between the runs that must agree.
-const TURN: &str = "/tmp/holdfast-golden.lock";
+/// Not in TMPDIR, which differs between the runs that must agree. Each release has its own lock there.
+const TURNS: &str = "/tmp/holdfast-golden";
 
 impl Cluster {
     /// Every process is stopped. `release` is a folder such as testing/golden/release-1.
@@ -33,7 +34,8 @@ impl Cluster {
         let memory = shell::script(UNPACK, [&cluster.dir, release])?;
         cluster.memory = Some(Cleanup::new(r#"rm -r "$1""#, [memory])?);
         if !release.ends_with("release-1") {
-            let turn = fs::File::create(TURN)?;
+            let name = release.file_name().context("the folder has no name")?;
+            let turn = fs::File::create(format!("{TURNS}-{}.lock", name.display()))?;
             turn.lock()?;
             cluster.turn = Some(turn);
         }

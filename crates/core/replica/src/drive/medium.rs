@@ -75,6 +75,13 @@ mod tests {
     use crate::context::fixture::{self, A, B, Fixture};
 
     #[test]
+    fn golden_bytes() {
+        let names = [MEDIUM, FOOTING, VOUCHED_AT, OVERTAKEN_AT].map(u64::to_le_bytes);
+        holdfast_golden::fixed("copy-medium-names", names.as_flattened());
+        holdfast_golden::values::<((Medium, Medium), (u64, bool), u64)>("copy-medium");
+    }
+
+    #[test]
     fn an_operators_word_overrules_only_a_later_start_that_was_known_before_it() {
         let store = &mut Fixture::new(fixture::record(&[A, B], &[])).local.store;
         forget_medium(store).unwrap();

@@ -76,7 +76,7 @@ impl DiskVersion {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_golden::values;
+    use holdfast_golden::{still_read, values};
 
     use super::*;
 
@@ -86,5 +86,21 @@ mod tests {
         values::<node::Child>("drive-child");
         type Added = holdfast_format::Since<2, (Option<crate::Owner>, Option<u64>)>;
         values::<(node::Tree, Option<node::NodeRef>, Added)>("drive-roots");
+    }
+
+    #[test]
+    fn golden_bytes_of_single_blocks() {
+        use holdfast_block::{ChecksumKey, ClusterId, DriveId};
+
+        let (cluster, drive, key) = (ClusterId(1), DriveId(2), ChecksumKey::new([3; 32]));
+        let identity = crate::Identity { cluster, drive, key };
+        let seal =
+            seal::Seal { session: 4, generation: 5, end: 6, next_end: 7, last_piece: vec![8; 9] };
+        still_read("drive-seal", &seal.encode(&identity), |bytes| {
+            seal::Seal::decode(&identity, bytes).as_ref() == Some(&seal)
+        });
+        still_read("drive-signpost", &signpost::encode(1 << 20), |bytes| {
+            signpost::decode(bytes) == Some(1 << 20)
+        });
     }
 }

@@ -61,3 +61,8 @@ fn only_the_program_that_a_reload_starts_inherits() -> io::Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn golden_bytes() {
+    holdfast_golden::values::<(Identity, SavedReceipts)>("reload-receipts");
+}

@@ -114,3 +114,9 @@ pub fn inherit() -> (Vec<UnixListener>, Vec<IdleConnection>) {
         idle.map(|((attachment, chain), socket)| IdleConnection { attachment, chain, socket });
     (listeners, idle.collect())
 }
+
+#[test]
+fn golden_bytes() {
+    holdfast_golden::fixed("reload-kinds", &[LISTENERS, IDLE_CONNECTIONS, OWNERS]);
+    holdfast_golden::values::<Owners>("reload-idle-connections");
+}

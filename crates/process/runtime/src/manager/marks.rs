@@ -91,6 +91,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn golden_bytes() {
+        holdfast_golden::values::<ProgressMarks>("manager-marks");
+        let record = GroupRecord::found(GroupId(0), &[1, 2].map(|it| (DriveId(it), RackId(it))));
+        let mut marks = ProgressMarks::default();
+        marks.raise(&record, Epoch { config: 1, round: 1 }.at(7));
+        let is_read = |bytes: &[u8]| decode(bytes).as_ref() == Ok(&marks);
+        holdfast_golden::still_read("manager-marks-file", &encode(&marks), is_read);
+    }
+
+    #[test]
     fn damaged_marks_are_not_believed_and_a_later_releases_are_not_overwritten() {
         let record = GroupRecord::found(GroupId(0), &[1, 2].map(|it| (DriveId(it), RackId(it))));
         let mut marks = ProgressMarks::default();

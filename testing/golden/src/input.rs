@@ -133,10 +133,11 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     numbers! {
         deserialize_u8 visit_u8, deserialize_u16 visit_u16,
         deserialize_u32 visit_u32, deserialize_u64 visit_u64, deserialize_u128 visit_u128,
+        deserialize_i64 visit_i64,
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 f32 f64 char unit unit_struct identifier ignored_any
+        i8 i16 i32 f32 f64 char unit unit_struct identifier ignored_any
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {

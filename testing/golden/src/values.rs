@@ -86,8 +86,15 @@ fn check_order(
             None => before.iter().filter_map(place).is_sorted(),
         }
     };
-    let mut namesakes = today.iter().filter(|it| (it.kind(), it.name) == (kind, name));
-    if namesakes.all(is_in_order) { Ok(()) } else { Err("has a part that has moved") }
+    // Types of different modules may share a name.
+    let namesakes = today.iter().filter(|it| (it.kind(), it.name) == (kind, name));
+    let likeness = |now: &Met| before.iter().filter(|it| now.parts.contains(it)).count();
+    let best = namesakes.clone().map(likeness).max();
+    if best.is_none() || namesakes.filter(|it| Some(likeness(it)) == best).any(is_in_order) {
+        Ok(())
+    } else {
+        Err("has a part that has moved")
+    }
 }
 
 /// Always the same ones, for as long as the type is.

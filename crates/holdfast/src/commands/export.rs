@@ -111,14 +111,7 @@ fn of_a_volume(client: &Client, name: &str, target: Target, timeout: Duration) -
 /// `keeper` keeps clients out between the connections of the readings, and shows whether the gateway has stayed.
 fn save(mut keeper: nbd::Client, alone: &Uri, target: Target) -> Result<()> {
     let export = || holdfast_hypervisor::export(alone, target, Duration::ZERO, progress_bar()?);
-    match nbd::Client::connect(alone) {
-        // A gateway of release 2 admits no reading beside it. The comparison still shows any write.
-        Err(nbd::Error::Refused(_)) => {
-            keeper.disconnect();
-            return export();
-        }
-        second => second?.disconnect(),
-    }
+    nbd::Client::connect(alone)?.disconnect();
     let saved = export();
     if saved.is_err()
         && let Some(cut) = keeper.flush().err().map(Into::into).filter(is_cut_off)

@@ -100,7 +100,6 @@ pub struct GuestArgs {
 
 pub struct Opened {
     pub uri: String,
-    /// A manager of release 2 gives none.
     vhost_user_socket: String,
     is_named: bool,
 }
@@ -144,7 +143,6 @@ impl Action {
             let Opened { uri, vhost_user_socket, is_named } = guest.open(client, &name, timeout)?;
             let uri: Uri = uri.parse()?;
             let connection = match vhost_user {
-                true if vhost_user_socket.is_empty() => Connection::vhost_user(&uri, is_named)?,
                 true => Connection::VhostUser(vhost_user_socket.into()),
                 false => Connection::Nbd(uri),
             };

@@ -18,7 +18,7 @@ use holdfast_map::VolumeSpec;
 use holdfast_nbd::client as nbd;
 use holdfast_runtime::client::Client;
 
-use super::holds::{finishing, give_back, hold, last_try};
+use super::holds::{finishing, give_back, hold};
 use super::hypervisor::{FormatName, choose, parse_key_file};
 use super::images::{self, if_found};
 use super::project::Owner;
@@ -171,10 +171,7 @@ fn overwrite(client: &Client, source: Source, name: &str, timeout: Duration) -> 
     );
     let client = client.about(&volume);
     let (held, mut applied) = (hold(&client, &volume, timeout)?, Applied::default());
-    // Managers of release 2 show only the hold.
-    let was_whole = volume.unfinished.is_none()
-        && last_try(&volume).is_none()
-        && held.volume.generation == volume.generation + 1;
+    let was_whole = volume.unfinished.is_none() && held.volume.generation == volume.generation + 1;
     let finish = || {
         give_back(&client, &held.attachment, timeout)?;
         anyhow::Ok(client.finish(name, &finishing(&held.volume, name, false))?)

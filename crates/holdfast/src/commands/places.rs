@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::units::parse_duration;
 use anyhow::{Context, Result, ensure};
-use holdfast_manager::api::{ErrorKind, JobState, Place, PlaceKind};
+use holdfast_manager::api::{JobState, Place, PlaceKind};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 use humantime::format_duration;
@@ -137,12 +137,8 @@ impl Remove {
             "This goes on if the command is interrupted, unless you run `holdfast job cancel {}`.",
             job.id
         );
-        // Release 2's managers do not know this request. Their drain has ended those waits by itself.
-        if self.give_up_blocks
-            && let Err(error) = client.give_up(&place)
-            && error.kind != ErrorKind::Invalid
-        {
-            return Err(error.into());
+        if self.give_up_blocks {
+            client.give_up(&place)?;
         }
         match await_drain(&client, &place, self.timeout) {
             // The managers end the drain as they remove it.

@@ -94,7 +94,13 @@ fn with_each_release(test: fn(&mut Release) -> Result<()>) -> Result<()> {
         let cluster = Cluster::unpack(spec(), &folder)?;
         let manifest = serde_json::from_slice(&fs::read(cluster.dir().join("manifest.json"))?)?;
         let has_projects = !folder.ends_with("release-1");
-        let mut release = Release { cluster, manifest, has_memory: true, has_projects, finishes_the_upgrade: false };
+        let mut release = Release {
+            cluster,
+            manifest,
+            has_memory: true,
+            has_projects,
+            finishes_the_upgrade: false,
+        };
         test(&mut release).with_context(|| format!("with {}", folder.display()))?;
         release.cluster.finish()?;
     }

@@ -5,7 +5,6 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
 use holdfast_map::AttachmentId;
 use holdfast_nbd::client::{Address, Uri};
 
@@ -19,20 +18,6 @@ pub enum Connection {
     Nbd(Uri),
     /// The guest's memory must be shared.
     VhostUser(PathBuf),
-}
-
-impl Connection {
-    /// To the attachment that has this NBD URI, as release 2 has it. A named one has a socket of its own.
-    pub fn vhost_user(uri: &Uri, is_named: bool) -> Result<Self> {
-        let Address::Unix(path) = &uri.address else {
-            bail!("vhost-user needs a gateway on this host")
-        };
-        let path = match AttachmentId::split(&uri.export).1.filter(|_| is_named) {
-            Some(id) => path.with_file_name(format!("{}.sock", id.socket_stem())),
-            None => path.clone(),
-        };
-        Ok(Self::VhostUser(path.with_extension(holdfast_vhost::SOCKET_EXTENSION)))
-    }
 }
 
 pub struct Disk {
@@ -211,7 +196,7 @@ mod tests {
     #[test]
     fn odd_characters_stay_inside_their_values() {
         let uri = "nbd+unix:///db?socket=/a,b%27%3C%26.sock".parse().unwrap();
-        let connection = Connection::vhost_user(&uri, false).unwrap();
+        let connection = Connection::VhostUser("/a,b'<&.vblk".into());
         let disk = Disk {
             connection,
             target: "vdb".into(),

@@ -38,7 +38,7 @@ mod tests {
     #[test]
     fn both_kinds_of_disk_are_found_and_no_other_socket() {
         let uri = "nbd+unix:///db?socket=/a%26b/db.sock".parse().unwrap();
-        let disks = [Connection::vhost_user(&uri, false).unwrap(), Connection::Nbd(uri)].map(
+        let disks = [Connection::VhostUser("/a&b/db.vblk".into()), Connection::Nbd(uri)].map(
             |connection| {
                 Disk {
                     connection,

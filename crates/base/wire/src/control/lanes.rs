@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use holdfast_block::{GroupId, LayerId, VolumeId};
-use holdfast_format::{Release, Since};
+use holdfast_format::Since;
 use holdfast_map::{AttachmentId, MapReceipt, Move, Tag};
 use serde::{Deserialize, Serialize};
 
@@ -39,18 +39,11 @@ impl GatewayInfo {
         format!("nbd+unix:///{export}?socket={}/{name}.sock", self.socket_dir)
     }
 
-    /// Likewise. Until release 3 is `active`, a gateway may go back to one that has no socket for a lasting id.
-    pub fn vhost_user_socket(
-        &self,
-        name: &str,
-        id: AttachmentId,
-        is_named: bool,
-        active: Release,
-    ) -> String {
+    /// Likewise.
+    pub fn vhost_user_socket(&self, name: &str, id: AttachmentId, is_named: bool) -> String {
         let stem = match is_named {
             true => id.socket_stem(),
-            false if active >= Release::THREE => id.lasting(name).socket_stem(),
-            false => name.to_owned(),
+            false => id.lasting(name).socket_stem(),
         };
         format!("{}/{stem}.vblk", self.socket_dir)
     }

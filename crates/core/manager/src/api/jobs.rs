@@ -115,18 +115,8 @@ pub struct JobInfo {
     pub place: Option<Place>,
     pub project: Option<String>,
     pub state: JobState,
-    /// The state is really `unknown`. Release 2 cannot read that, so it is given as `cancelled` until `upgrade finish`.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    pub is_unknown: bool,
     /// While it is running.
     pub waiting_for: Option<String>,
-}
-
-impl JobInfo {
-    pub fn with_true_state(self) -> Self {
-        let state = if self.is_unknown { JobState::Unknown } else { self.state };
-        Self { state, is_unknown: false, ..self }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -4,7 +4,6 @@
 //! that makes a clone also rewrites each such snapshot's volume, so a rival delete fails its compare.
 
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
-use holdfast_format::Release;
 use holdfast_map::PermitKey;
 use holdfast_wire::control::Parents;
 
@@ -123,8 +122,7 @@ pub fn cancel_flattening<'a>(
     }
     if volume.history.may_copy() || volume.history.leftovers == Leftovers::Kept {
         next.history.leftovers = match has_sound_parents(view, volume) {
-            true if map.active_release() >= Release::THREE => Leftovers::Checking,
-            true => Leftovers::Dropping,
+            true => Leftovers::Checking,
             false => Leftovers::Kept,
         };
     }

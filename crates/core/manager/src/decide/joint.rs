@@ -3,7 +3,6 @@
 //! Invariant: all are made in one swap. Each becomes ready only on the word of the gateway that held its
 //! volume then, that it met the others. So any two that are ready hold the same instant, whatever befalls the rest.
 
-use holdfast_format::Release;
 use holdfast_map::Joint;
 
 use super::lookup::Found;
@@ -49,8 +48,7 @@ pub fn take(
     unix_time: u64,
 ) -> Result<Vec<VolumeRecord>, Error> {
     check_can_meet(map, volumes, name)?;
-    let all = volumes.iter().map(|it| (it.spec.id, it.spec.layer));
-    let all = Vec::from_iter(all.filter(|_| map.active_release() >= Release::THREE));
+    let all = Vec::from_iter(volumes.iter().map(|it| (it.spec.id, it.spec.layer)));
     let (mut id, count) = (None, volumes.len() as u8);
     let with_snapshot = |&volume: &&VolumeRecord| {
         let mut volume = volume.clone();

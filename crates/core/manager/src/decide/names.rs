@@ -110,7 +110,7 @@ pub fn change<'a>(
 }
 
 /// For a name that is too long to be its own serial number. Such names often differ only at the end. An import's
-/// gets none, since a manager of release 2 would keep that when it names the volume.
+/// gets one when it gets its name.
 pub fn serial_for(name: &str) -> Option<String> {
     let hash = XxHash3_64::oneshot(name.as_bytes()) as u32;
     (name.len() > VolumeSpec::SERIAL_BYTES && !is_of_an_import(name))

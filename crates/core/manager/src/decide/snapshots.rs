@@ -230,7 +230,7 @@ pub fn export<'a>(
     let gateway = lookup::gateway(map, gateway)?.id();
     if let Some(&(_, id)) = snapshot.exports.iter().find(|it| it.0 == gateway) {
         let is_news = *made != Some(id.0) && !snapshot.shared_exports.contains(&id);
-        if !is_news || map.active_release() < holdfast_format::Release::THREE {
+        if !is_news {
             return Ok(Step::Done((volume, snapshot)));
         }
         let shared = with(volume, snapshot, |it| {
@@ -323,7 +323,6 @@ fn describe_with(
                 &volume.export_name(snapshot),
                 attachment,
                 false,
-                view.map.active_release(),
             ),
             shared: snapshot.shared_exports.contains(&id),
             serving: report

@@ -28,8 +28,8 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
         return Step::Done(FromManager::NotEnrolled { nonce: enrolment.nonce, why });
     }
     let known = map.drives.get(&enrolment.drive);
-    let mut record = DriveRecord::enrolling(shard, enrolment, known, map.active_release());
-    if known.is_none() && map.active_release() >= holdfast_format::Release::THREE {
+    let mut record = DriveRecord::enrolling(shard, enrolment, known);
+    if known.is_none() {
         let in_slot = map
             .drives
             .iter()

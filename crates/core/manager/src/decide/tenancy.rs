@@ -3,7 +3,6 @@
 //! Invariant: labels are bounded, since each change of a volume saves them again. They are only ever text.
 
 use holdfast_block::VolumeId;
-use holdfast_format::Release;
 use holdfast_map::GatewayId;
 
 use super::{Step, checks, lookup, projects, sets, states};
@@ -47,7 +46,6 @@ pub fn set<'a>(
     tenancy.schedules.change(settings, view.fleet.unix_time)?;
     let folders = &mut *tenancy.backup_folders;
     if let Some(new) = settings.backup_folder
-        && map.active_release() >= Release::THREE
         && !folders.contains(&new)
     {
         folders.push(new);
@@ -86,7 +84,7 @@ pub fn set<'a>(
     let errand = volume.errand.clone().filter(|it| !moves || it.work.only_tidies());
     let mut next = VolumeRecord { spec, tenancy, errand, ..volume.clone() };
     if moves {
-        *next.history.birth = map.birth_to_keep(volume);
+        *next.history.birth = Some(volume.birth());
     }
     Ok(Step::Edit(counter.and(projects::save_within_quota(map, next)?).and(of_partners)))
 }

@@ -6,7 +6,6 @@
 use std::ops::Bound;
 
 use holdfast_block::{Layers, VolumeId};
-use holdfast_format::Release;
 use holdfast_wire::catalog::Subject;
 
 use super::{Step, checks, layers, lookup, names, projects, snapshots, tenancy, usage, volumes};
@@ -124,7 +123,7 @@ fn at_once(map: &Mirror, volume: VolumeRecord) -> Edit {
 }
 
 pub fn erase(map: &Mirror, volume: &VolumeRecord) -> Edit {
-    let purge = PurgeRecord { birth: map.birth_to_keep(volume).into(), ..PurgeRecord::of(volume) };
+    let purge = PurgeRecord { birth: Some(volume.birth()).into(), ..PurgeRecord::of(volume) };
     let purge = Record::Purge(volume.spec.id, purge);
     map.delete(Key::Volume(volume.spec.id)).and(map.put(purge)).saved(Saving::Afterwards)
 }
@@ -135,10 +134,7 @@ pub fn keep_deposed(map: &Mirror, volume: &VolumeRecord) -> Result<Edit, Error> 
     if deposed.is_empty() {
         return Ok(Edit::default());
     }
-    let list = match map.active_release() >= Release::THREE {
-        true => OrphanList::of(&volume.tenancy.project),
-        false => OrphanList::Shared,
-    };
+    let list = OrphanList::of(&volume.tenancy.project);
     let mut orphans = map.orphans.list(list);
     if orphans.len() >= MOST_ORPHANS {
         return Err(ErrorKind::Conflict.because(format!(
@@ -161,7 +157,7 @@ pub fn is_settled(map: &Mirror, volume: &VolumeRecord) -> bool {
 
 /// A manager has watched it lie in the trash, just as it is now, for so many seconds.
 pub fn note_time_kept(map: &Mirror, id: TrashId, seconds: u64) -> Option<Edit> {
-    let (volume, _) = map.trashed(id).filter(|_| map.active_release() >= Release::THREE)?;
+    let (volume, _) = map.trashed(id)?;
     let add = |it: &mut Trashed| *it.kept_seconds = it.kept_seconds.saturating_add(seconds);
     let mut next = volume.clone();
     match id.snapshot {

@@ -1,7 +1,7 @@
 //! What a volume allows while it may hold only part of an image, and how that ends.
 //!
 //! Invariant: it is given to nothing but a filler, and no copy is made of it. Only [`finish`] and a rollback make
-//! it whole again, or during an upgrade [release 2's command](is_finished_by_a_release).
+//! it whole again.
 
 use super::{Step, affected, checks, layers, lookup, names, tenancy};
 use crate::api::{
@@ -17,15 +17,6 @@ pub fn state(map: &Mirror, volume: &VolumeRecord) -> Option<Unfinished> {
     }
 }
 
-fn allows_old_fillers(map: &Mirror) -> bool {
-    map.active_release() < holdfast_format::Release::THREE
-}
-
-/// Whether it is whole once its holder has let go, and saved its writes.
-pub fn is_finished_by_a_release(map: &Mirror, volume: &VolumeRecord) -> bool {
-    volume.has_an_old_filler() && allows_old_fillers(map)
-}
-
 /// Every request passes this before each of its edits is planned. Give it no wildcard.
 pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
     use Request::*;
@@ -33,24 +24,15 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
     let needs_its_name =
         |name: &str| if names::is_of_an_import(name) { needs_whole(name) } else { Ok(()) };
     match request {
-        // Release 2's command fills and names a new volume so.
-        Attach { name, .. } | Rename { name, .. }
-            if names::is_of_an_import(name) && allows_old_fillers(map) =>
-        {
-            Ok(())
-        }
         Attach { name, how } => {
             let Some(volume) = map.volume_named(name) else { return Ok(()) };
             if !how.holder.as_ref().is_some_and(|it| it.starts_with(FILLER)) {
                 return check_whole(volume);
             } else if how.from.is_some() {
                 return Err(ErrorKind::Invalid.because("an import does not migrate"));
-            } else if how.holder.as_deref().is_some_and(is_an_old_filler)
-                && !allows_old_fillers(map)
-            {
-                return Err(ErrorKind::Invalid.because(
-                    "release 2's `holdfast` cannot fill a volume once the upgrade has been finished; upgrade it",
-                ));
+            } else if how.holder.as_deref().is_some_and(is_an_old_filler) {
+                return Err(ErrorKind::Invalid
+                    .because("release 2's `holdfast` cannot fill a volume here; upgrade it"));
             }
             tenancy::check_unprotected(volume)
         }

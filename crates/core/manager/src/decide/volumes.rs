@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_format::Release;
 use holdfast_map::{Attachments, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
@@ -346,8 +345,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         created_at: volume.tenancy.created_at,
         schedules: volume.tenancy.schedules.into(),
         scheduled_with: super::sets::describe(view.map, volume),
-        backup_folders: (view.map.active_release() >= Release::THREE)
-            .then(|| volume.tenancy.backup_folders.to_vec()),
+        backup_folders: Some(volume.tenancy.backup_folders.to_vec()),
         protected: volume.tenancy.is_protected,
         size_bytes: spec.size_bytes,
         used_bytes: usage::used_bytes(view, volume),

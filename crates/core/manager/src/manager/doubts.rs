@@ -230,6 +230,7 @@ impl Manager {
         if self.session.awaits_confirmation(now)
             && (self.was_silence_harmless() || self.has_heard_a_read_quorum(now))
             && !self.is_disputed(now)
+            && self.unfinished_upgrade(now).is_none()
         {
             self.confirm(now);
         }
@@ -352,6 +353,9 @@ impl Manager {
         match self.session.refusal() {
             Some(refusal) => diagnosis::refused(refusal),
             None if self.session.awaits_confirmation(now) => {
+                if let Some(problem) = self.unfinished_upgrade(now) {
+                    return problem;
+                }
                 let least = self.tallies(now).iter().map(Tally::percent_present).min();
                 let mut problem = diagnosis::unconfirmed(least.unwrap_or(0));
                 if let Some(opening) = self.fleet.openings.unknown(now, LONG_WAIT) {

@@ -1,16 +1,17 @@
 //! Who runs which release, and which one is active. docs/design/formats.md has the rules.
 //!
 //! Invariant: once there are groups, the active release rises only when every process is up and speaks the
-//! new one. Nothing is heard from a process that cannot speak it.
+//! new one, or when most managers cannot speak the old one. Nothing is heard from a process that cannot speak it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use holdfast_block::Time;
 use holdfast_map::{Endpoint, LaneId, ManagerId, ShardId};
 use holdfast_wire::notice::Notice;
 use holdfast_wire::{Build, Message, Release};
 
 use super::Manager;
-use crate::api::{Error, ErrorKind, FinishUpgrade, ProcessBuild, UpgradeStatus};
+use crate::api::{Error, ErrorKind, FinishUpgrade, Problem, ProcessBuild, Severity, UpgradeStatus};
 use crate::decide::Step;
 use crate::decide::attachments::gateways;
 use crate::fleet::View;
@@ -31,6 +32,30 @@ impl Manager {
     pub fn unspoken_release(&self) -> Option<Release> {
         let active = self.map.active_release();
         (self.session.has_map() && active > self.config.build.release).then_some(active)
+    }
+
+    /// Why this manager must leave the map alone, if its first edit could shut out processes that other
+    /// managers are serving. It cannot hear those: they are too old.
+    pub(super) fn unfinished_upgrade(&self, now: Time) -> Option<Problem> {
+        if !self.map.is_at_an_unspoken_release() || self.map.groups.is_empty() {
+            return None;
+        }
+        let (all, own) = (self.processes(self.view(now)), self.config.build.release);
+        let managers = all.iter().filter(|it| it.0 == "manager");
+        let alike = managers.clone().filter(|it| it.3.is_some_and(|it| it.release >= own));
+        let may_raise = 2 * alike.count() > managers.count() || all.iter().all(|it| it.3.is_some());
+        let previous = Release::PREVIOUS;
+        (!may_raise).then(|| Problem {
+            severity: Severity::Critical,
+            what: format!(
+                "The cluster has not reached {previous}, and this manager cannot serve an earlier one. \
+                 It has changed nothing."
+            ),
+            remedy: format!(
+                "Install {previous} here and everywhere, and run `holdfast upgrade finish` first. Or \
+                 stop every process, and start them all with {own}."
+            ),
+        })
     }
 
     /// Tells the sender, if so.

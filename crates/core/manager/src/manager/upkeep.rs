@@ -119,6 +119,14 @@ impl Manager {
         if self.upkeep.under_way > 0 || !self.session.is_usable(now) {
             return;
         }
+        // An etcd that may have been emptied is left as it is.
+        if let Some(raise) =
+            self.map.leave_unspoken_release().filter(|_| !self.map.drives.is_empty())
+        {
+            self.upkeep.under_way = 1;
+            let task = Task { job: Job::Upkeep, deadline: now, current: false, place: None };
+            return self.session.submit(task, raise, Priority::Urgent);
+        }
         let mut batch = self.plan_rebuilds(now);
         batch.extend(notices::expire(self.view(now)).or_else(|| self.plan_limps(now)));
         batch.extend(self.map.forget_idle_writers());

@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_format::Release;
 use holdfast_map::{GroupRecord, MapVersion, RackId, ServerId, ShardId, Site, Source};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::control::PostedDeletes;
@@ -236,8 +235,9 @@ impl Recovered {
             let said = &description.enrolment;
             let known = [self.drive(id), view.map.drives.get(&id)].into_iter().flatten();
             let known = known.max_by_key(|it| it.starts);
-            // The rebuilt map's release is not known yet.
-            let mut record = DriveRecord::enrolling(survey.shards[&id], said, known, Release::TWO);
+            let mut record = DriveRecord::enrolling(survey.shards[&id], said, known);
+            // Only an enrolment that a map has accepted vouches for these.
+            (record.starter, record.replaces) = Default::default();
             let others = known.map(|it| it.starts).into_iter().chain(heard_of.get(&id).copied());
             record.starts = others.fold(said.starts, u64::max);
             let is_old = record.starts > said.starts || said.is_duplicate;

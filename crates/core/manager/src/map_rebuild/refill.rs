@@ -258,10 +258,8 @@ fn settle_release(recovered: &mut Recovered) -> Release {
         Record::ActiveRelease(active) => release.max(*active),
         record => release.raised_for(record),
     };
-    let release = recovered.records.values().fold(Release::default(), raise);
-    if release != Release::default() {
-        recovered.records.insert(Key::ActiveRelease, Record::ActiveRelease(release));
-    }
+    let release = recovered.records.values().fold(Release::PREVIOUS, raise);
+    recovered.records.insert(Key::ActiveRelease, Record::ActiveRelease(release));
     release
 }
 

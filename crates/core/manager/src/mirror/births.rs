@@ -3,7 +3,6 @@
 //! Invariant: only a request for the same project can find it, so no project's tokens bear on another's.
 
 use holdfast_block::VolumeId;
-use holdfast_format::Release;
 use serde::{Deserialize, Serialize};
 
 use super::{Mirror, ProjectRecord, VolumeRecord, shuffle};
@@ -19,6 +18,11 @@ impl Birth {
 }
 
 impl VolumeRecord {
+    /// To be recorded when it leaves its project.
+    pub fn birth(&self) -> Birth {
+        self.births()[0]
+    }
+
     /// Its true one, and as if it had been made where it is now. A clone's request need not name a project.
     pub(super) fn births(&self) -> [Birth; 2] {
         let here = Birth::of(&self.tenancy.project, self.token);
@@ -27,11 +31,6 @@ impl VolumeRecord {
 }
 
 impl Mirror {
-    /// For a volume that is about to leave its project. `None` until release 3 is active.
-    pub fn birth_to_keep(&self, volume: &VolumeRecord) -> Option<Birth> {
-        (self.active_release() >= Release::THREE).then(|| volume.births()[0])
-    }
-
     pub fn volume_born(&self, birth: Birth) -> Option<&VolumeRecord> {
         let mut found = self.volumes_by_birth.range((birth, VolumeId(0))..=(birth, VolumeId::MAX));
         self.volumes.get(&found.next()?.1)

@@ -5,7 +5,6 @@
 //! Those of release 1, which no volume's record has had, are there too.
 
 use holdfast_block::VolumeId;
-use holdfast_format::Release;
 use holdfast_map::{AttachmentId, Attachments, Deposed, GatewayId};
 
 use super::{Mirror, OrphanList, VolumeRecord};
@@ -41,27 +40,12 @@ impl Mirror {
     }
 
     /// As a grant has them, with one of the name's deposed to stand for all.
+    /// One of another project does not count: a guest arrives by its volume's id, or by `--from`.
     pub fn attachments_of(&self, volume: &VolumeRecord) -> Attachments {
-        match self.active_release() >= Release::THREE {
-            // A guest must then arrive by its volume's id, or by `--from`.
-            true => self.attachments_within_project(volume),
-            false => self.with_first_of(volume, self.deposed_of(&volume.spec.name)),
-        }
-    }
-
-    /// Likewise for a named destination. Its client must give its id, which no guest of another project is given.
-    pub fn attachments_within_project(&self, volume: &VolumeRecord) -> Attachments {
         let lists = [OrphanList::Shared, OrphanList::of(&volume.tenancy.project)];
         let orphans = self.orphans.named(&volume.spec.name).filter(|it| lists.contains(&it.1));
         let own = volume.attachments.deposed.iter().copied();
-        self.with_first_of(volume, own.chain(orphans.map(|it| it.0)))
-    }
-
-    fn with_first_of(
-        &self,
-        volume: &VolumeRecord,
-        deposed: impl Iterator<Item = Deposed>,
-    ) -> Attachments {
+        let deposed = own.chain(orphans.map(|it| it.0));
         let unknown = self.old_gateways.iter().map(|&it| Deposed::unknown_at(it));
         Attachments {
             deposed: deposed.chain(unknown).take(1).collect(),

@@ -7,7 +7,6 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_format::Release;
 use holdfast_map::{
     AttachmentId, Attachments, Backing, Baseline, CacheMode, GatewayId, Grant, LaneId, Source,
     VolumeSpec,
@@ -124,7 +123,7 @@ impl Mirror {
             below: Layers::default(),
             cache: CacheMode::WriteThrough,
             limits: Default::default(),
-            serial: serial.filter(|_| self.active_release() >= Release::THREE).into(),
+            serial: serial.into(),
             reconnected_at_bytes: 0.into(),
         };
         let backing = Backing { sources, baselines, ..Backing::default() };

@@ -184,8 +184,22 @@ impl Edit {
 }
 
 impl Mirror {
+    /// Never one that this build does not speak: see [`Self::leave_unspoken_release`].
     pub fn active_release(&self) -> Release {
-        self.active_release
+        self.active_release.max(Release::PREVIOUS)
+    }
+
+    pub fn is_at_an_unspoken_release(&self) -> bool {
+        self.active_release < Release::PREVIOUS
+    }
+
+    /// It must land before any other edit of this build's. It does not wait for the drives to save it, since
+    /// they may need such an edit in order to start.
+    pub fn leave_unspoken_release(&self) -> Option<Edit> {
+        self.is_at_an_unspoken_release().then(|| {
+            let raise = self.put(Record::ActiveRelease(self.decided_release()));
+            self.write_ahead(raise.saved(Saving::Afterwards)).expect("it waits for no lock")
+        })
     }
 
     /// The active release, or the one that will be once the drives have saved it. Nothing calls that off.
@@ -193,8 +207,8 @@ impl Mirror {
         let intent = Key::ActiveRelease.subject().and_then(|it| self.intents.get(&it));
         let mut writes = intent.into_iter().flat_map(|it| &it.writes);
         match writes.find_map(|(key, changes)| self.record_after(*key, changes)) {
-            Some(Record::ActiveRelease(release)) => release,
-            _ => self.active_release,
+            Some(Record::ActiveRelease(release)) => release.max(self.active_release()),
+            _ => self.active_release(),
         }
     }
 
@@ -252,7 +266,7 @@ impl Mirror {
             Key::Project(slot) => Record::Project(self.projects[&slot].clone()),
             Key::Tally(slot) => Record::Tally(slot),
             Key::LastVolume => Record::LastVolume(self.last_volume),
-            Key::ActiveRelease => Record::ActiveRelease(self.active_release()),
+            Key::ActiveRelease => Record::ActiveRelease(self.active_release),
             Key::ScrubRound => Record::ScrubRound(self.scrub_round),
             Key::Notices => Record::Notices(self.notices.clone()),
             Key::BalanceRound => Record::BalanceRound(self.balance_round),

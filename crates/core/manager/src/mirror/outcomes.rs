@@ -2,7 +2,6 @@
 //!
 //! Invariant: what is not listed is unknown. Nothing is listed until release 3 is active.
 
-use holdfast_format::Release;
 use serde::{Deserialize, Serialize};
 
 use super::{Mirror, VolumeRecord};
@@ -39,18 +38,14 @@ impl Mirror {
         let earlier =
             ages.filter(|&age| age < u64::BITS.into()).fold(0, |bits, age| bits | 1 << age);
         volume.released = generation;
-        if self.active_release() >= Release::THREE {
-            volume.history.outcomes.saved_earlier = earlier;
-        }
+        volume.history.outcomes.saved_earlier = earlier;
     }
 
     /// `None` for a job that begins anew.
     pub fn note_job(&self, volume: &mut VolumeRecord, job: u64, was_done: Option<bool>) {
-        if self.active_release() >= Release::THREE {
-            let jobs = &mut volume.history.outcomes.jobs;
-            jobs.retain(|it| it.0 != job);
-            jobs.splice(..0, was_done.map(|it| (job, it)));
-            jobs.truncate(JOBS_REMEMBERED);
-        }
+        let jobs = &mut volume.history.outcomes.jobs;
+        jobs.retain(|it| it.0 != job);
+        jobs.splice(..0, was_done.map(|it| (job, it)));
+        jobs.truncate(JOBS_REMEMBERED);
     }
 }

@@ -204,12 +204,7 @@ pub struct PurgeRecord {
 
 impl DriveRecord {
     /// As the drive describes itself. `known` is the record that it has had.
-    pub fn enrolling(
-        shard: ShardId,
-        enrolment: &Enrolment,
-        known: Option<&Self>,
-        active: Release,
-    ) -> Self {
+    pub fn enrolling(shard: ShardId, enrolment: &Enrolment, known: Option<&Self>) -> Self {
         let moved = |known: &Self| (known.shard, known.address) != (shard, enrolment.address);
         Self {
             rack: enrolment.rack.clone(),
@@ -221,11 +216,8 @@ impl DriveRecord {
             capacity_blocks: enrolment.capacity_blocks,
             starts: enrolment.starts,
             medium: Some(enrolment.medium).into(),
-            starter: if active >= Release::THREE { enrolment.starter } else { Since::default() },
-            replaces: known
-                .filter(|_| active >= Release::THREE)
-                .map(|it| it.replaces.clone())
-                .unwrap_or_default(),
+            starter: enrolment.starter,
+            replaces: known.map(|it| it.replaces.clone()).unwrap_or_default(),
         }
     }
 

@@ -1,7 +1,6 @@
 //! How a volume's record says that the volume is being filled.
 //!
-//! Invariant: release 2 can store each mark, so they hold before an upgrade is finished. No request can set or
-//! remove one, as it can other names and labels.
+//! Invariant: no request can set or remove a mark, as it can other names and labels.
 
 use super::VolumeRecord;
 use crate::api::{FILLER, Labels};
@@ -35,13 +34,8 @@ impl VolumeRecord {
             && !self.spec.name.starts_with(IMPORTING)
     }
 
-    pub fn has_an_old_filler(&self) -> bool {
-        self.attachments.holder.iter().flat_map(|it| &it.name).any(|it| is_an_old_filler(it))
-    }
-
-    /// An old filler's hold is its only mark, since a manager of release 2 may be the one to end it.
     pub fn mark_mixed(&mut self, is_mixed: bool) {
-        match is_mixed && !self.has_an_old_filler() {
+        match is_mixed {
             true => self.tenancy.labels.insert(MIXED_LABEL.to_owned(), self.generation.to_string()),
             false => self.tenancy.labels.remove(MIXED_LABEL),
         };

@@ -345,17 +345,32 @@ fn no_destination_is_trusted_until_every_gateway_has_named_its_guests_of_release
     assert_eq!(opened.attachments[1].state, AttachmentState::Incoming);
 }
 
+/// With copies of its only entry, each of another volume.
+fn fill_the_list_of_orphans(world: &mut World) {
+    use holdfast_manager::Record::ProjectOrphans;
+    let release = holdfast_wire::Release::LATEST;
+    let mut entries = world.etcd.entries.iter();
+    let (_, stored) = entries.find(|it| it.0.starts_with("holdfast/orphans/")).unwrap();
+    let Ok(ProjectOrphans(slot, mut list)) = release.decode(&stored.value[1..]) else { panic!() };
+    let mut other = list.iter().next().unwrap().1;
+    list.extend((1..4096).map(|number| {
+        other.id.volume.0 += 1 << 32;
+        (format!("v{number}"), other)
+    }));
+    let writes = ProjectOrphans(slot, list).entries(release);
+    world.etcd.transact(&[etcd::Swap { guards: Vec::new(), writes }]);
+    world.run(1);
+}
+
 #[test]
 fn a_full_list_of_orphans_refuses_a_delete_and_forgets_nobody() {
-    let mut world = crate::unfinished::amid_an_upgrade();
-    ["b", "c"].into_iter().for_each(|it| _ = start(&mut world, 0, it, 1));
+    let mut world = detached();
     world.volume(0, attach("a", false));
     let delete = || Request::Delete { name: "db".into(), id: None, with_snapshots: true };
     make_now(&mut world, "a", Move::RemoteClient(true));
     let first = world.volume(0, detach(true));
     world.call(0, delete()).unwrap();
-    as_of_release_1(&mut world);
-    start_with(&mut world, 0, "c", 2, (1..4096).map(|it| (format!("v{it}"), first.id)).collect());
+    fill_the_list_of_orphans(&mut world);
 
     world.volume(0, create("db", 1 << 30, 2));
     let second = world.volume(0, attach("b", false)).attachments.remove(0).id;

@@ -288,30 +288,3 @@ fn a_protected_volume_is_neither_deleted_nor_rolled_back() {
     }
     run(&mut world, [protect(false), purge("db")]);
 }
-
-#[test]
-fn for_a_server_of_release_2_it_is_purged_if_a_guest_writes_to_a_drive_that_is_full() {
-    let mut world = crate::unfinished::amid_an_upgrade();
-    run(&mut world, [create("old", SIZE, 2), trash("old")]);
-    let db = world.volume(0, attach("a", false));
-    let left = [(false, true), (true, false), (true, true)].map(|(full, is_writing)| {
-        let volume =
-            VolumeReport { is_writing, ..volume_report(&db, control::VolumeState::Serving) };
-        let report = LaneReport { volumes: vec![volume], ..LaneReport::default() };
-        for _ in 0..5 {
-            for manager in 0..3 {
-                world.tell(
-                    manager,
-                    Endpoint::Lane(lane("a")),
-                    ToManager::LaneReport(report.clone()),
-                );
-            }
-            for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
-                bay.headroom = if full { Headroom::Critical } else { Headroom::Low };
-            }
-            world.run(1);
-        }
-        entries(&mut world).len()
-    });
-    assert_eq!(left, [1, 1, 0]);
-}

@@ -87,10 +87,10 @@ fn a_mark_is_void_once_release_2_has_given_the_volume_to_a_guest() {
     assert_eq!(forced.unfinished, None);
 }
 
-/// The managers are new, and release 2 is active.
+/// The managers are new, and the last release is active.
 pub fn amid_an_upgrade() -> World {
     let mut world = World::new(3, 3, 1);
-    let old = holdfast_wire::Build { release: holdfast_wire::Release::TWO, commit: 1 };
+    let old = holdfast_wire::Build { release: holdfast_wire::Release::PREVIOUS, commit: 1 };
     for manager in &mut world.managers {
         for server in &world.servers {
             manager.core.handle_build(holdfast_map::Endpoint::Shard(server.id), old);
@@ -102,19 +102,35 @@ pub fn amid_an_upgrade() -> World {
     world
 }
 
-#[test]
-fn release_2s_command_finishes_by_a_release_and_is_refused_once_the_upgrade_is_over() {
-    let old = || attach_for("a", Some("unfinished-import/2027-01-09T16:48:08.123456789Z"), None);
-    let mut world = amid_an_upgrade();
-    fill_and_release(&mut world, false);
-    assert_eq!(show(&mut world).unfinished, Some(Unfinished::Mixed));
-    run(&mut world, [old(), Request::Detach { name: "db".into(), force: true }]);
-    assert_eq!(show(&mut world).unfinished, Some(Unfinished::Mixed));
-    let id = world.volume(0, old()).attachments.remove(0).id;
-    run(&mut world, [Request::Release { id, force: false }]);
-    assert_eq!(make_now(&mut world, "a", Move::Yield).unfinished, None);
+const OLD_FILLER: &str = "unfinished-import/2027-01-09T16:48:08.123456789Z";
 
-    assert_eq!(refusal(&mut detached(), old()), ErrorKind::Invalid);
+/// Release 2 took the end of such a hold for the end of the import.
+#[test]
+fn no_release_makes_whole_what_release_2_left_half_overwritten() {
+    let mut world = detached();
+    let stand_in = OLD_FILLER.replace('Z', "Y");
+    let id = world.volume(0, attach_for("a", Some(&stand_in), None)).attachments.remove(0).id;
+    for (old, new) in [(&*stand_in, OLD_FILLER), ("half-overwritten", "calf-overwritten")] {
+        let replace = |value: &mut Vec<u8>| {
+            let at = value.windows(old.len()).position(|it| it == old.as_bytes())?;
+            value[at..][..old.len()].copy_from_slice(new.as_bytes());
+            Some(())
+        };
+        assert_eq!(
+            world.etcd.entries.values_mut().filter_map(|it| replace(&mut it.value)).count(),
+            1
+        );
+    }
+    crate::upgrades::as_of_release_2(&mut world);
+    world.run(10);
+    run(&mut world, [Request::Release { id, force: false }]);
+    assert_eq!(make_now(&mut world, "a", Move::Yield).unfinished, Some(Unfinished::Mixed));
+}
+
+#[test]
+fn release_2s_command_is_refused_since_it_would_never_finish() {
+    let fill = attach_for("a", Some(OLD_FILLER), None);
+    assert_eq!(refusal(&mut detached(), fill), ErrorKind::Invalid);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The rules of an upgrade from release 2 to release 3.
+//! The rules of an upgrade from the last release to this one.
 
 use holdfast_manager::Config;
 use holdfast_manager::api::{FinishUpgrade, MapRebuildState, Request, Response};
@@ -8,7 +8,10 @@ use holdfast_wire::{Build, Message, Node, Release};
 
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::volumes::start;
-use crate::world::{ManagerNode, World};
+use crate::world::{ManagerNode, World, assert_says};
+
+const NEW: u8 = Release::LATEST.number();
+const OLD: u8 = Release::PREVIOUS.number();
 
 fn build(release: u8) -> Build {
     Build { release: Release::numbered(release), commit: 1 }
@@ -32,15 +35,15 @@ fn install_managers(world: &mut World, release: u8) {
 
 fn all_upgraded() -> World {
     let mut world = World::new(3, 4, 1);
-    install_managers(&mut world, 2);
+    install_managers(&mut world, OLD);
     world.introduce_managers();
     world.run_until_healthy(20);
-    install_managers(&mut world, 3);
+    install_managers(&mut world, NEW);
     world.introduce_managers();
     world.run_until_healthy(20);
     let managers = (0..3).map(|it| Endpoint::Manager(ManagerId(it)));
     for from in Vec::from_iter(managers.chain((0..4).map(|it| server(&world, it)))) {
-        connect(&mut world, from, 3);
+        connect(&mut world, from, NEW);
     }
     world
 }
@@ -52,9 +55,9 @@ fn finish(world: &mut World, release: u8) -> Result<(), String> {
 
 #[test]
 fn founding_picks_the_newest_release_that_every_process_speaks() {
-    for oldest in [2, 3] {
+    for oldest in [OLD, NEW] {
         let mut world = World::new(3, 4, 1);
-        install_managers(&mut world, 3);
+        install_managers(&mut world, NEW);
         world.introduce_managers();
         connect(
             &mut world,
@@ -78,30 +81,30 @@ fn one_old_process_holds_an_upgrade_back() {
     let name = format!("server {}", world.servers[1].name);
     for (old, name) in [(server(&world, 1), &*name), (Endpoint::Manager(ManagerId(2)), "manager 2")]
     {
-        connect(&mut world, old, 2);
-        assert!(finish(&mut world, 3).unwrap_err().contains(&format!(": {name}.")));
-        connect(&mut world, old, 3);
+        connect(&mut world, old, OLD);
+        assert!(finish(&mut world, NEW).unwrap_err().contains(&format!(": {name}.")));
+        connect(&mut world, old, NEW);
     }
-    assert_eq!(world.status(1).active_release, 2);
+    assert_eq!(world.status(1).active_release, OLD);
     assert_eq!(
-        [4, 3, 3, 2, 0, 4].map(|it| finish(&mut world, it).is_ok()),
+        [NEW + 1, NEW, NEW, OLD, 0, NEW + 1].map(|it| finish(&mut world, it).is_ok()),
         [false, true, true, false, false, false]
     );
-    assert_eq!(world.status(1).active_release, 3);
+    assert_eq!(world.status(1).active_release, NEW);
 }
 
 #[test]
 fn so_does_one_that_is_down_until_it_returns_or_is_removed() {
     let mut world = all_upgraded();
     start(&mut world, 0, "a", 1);
-    assert!(finish(&mut world, 3).unwrap_err().contains(": gateway a."));
+    assert!(finish(&mut world, NEW).unwrap_err().contains(": gateway a."));
     world.run(20);
     world.call(0, Request::RemoveGateway { gateway: "a".into() }).unwrap();
     world.servers[3].up = false;
-    assert!(finish(&mut world, 3).unwrap_err().contains(&world.servers[3].name));
+    assert!(finish(&mut world, NEW).unwrap_err().contains(&world.servers[3].name));
     world.servers[3].up = true;
     world.run(2);
-    finish(&mut world, 3).unwrap();
+    finish(&mut world, NEW).unwrap();
 }
 
 #[test]
@@ -109,33 +112,33 @@ fn an_old_build_is_served_until_the_finish_and_refused_afterwards() {
     let mut world = all_upgraded();
     let old = server(&world, 0);
     let ping = |world: &mut World| {
-        connect(world, old, 2);
+        connect(world, old, OLD);
         let core = &mut world.managers[1].core;
         core.handle_message(world.now, old, Message::Ping { sent: 5 });
         let answers =
             Vec::from_iter(std::iter::from_fn(|| core.poll_message()).map(|it| it.message));
-        connect(world, old, 3);
+        connect(world, old, NEW);
         answers
     };
     assert_eq!(ping(&mut world), [Message::Pong { sent: 5 }]);
-    finish(&mut world, 3).unwrap();
-    world.managers[2] = manager_of(&world, 2);
+    finish(&mut world, NEW).unwrap();
+    world.managers[2] = manager_of(&world, OLD);
     world.run(5);
-    assert_eq!(ping(&mut world), [Message::Notice(Notice::Unspoken(build(3).release))]);
+    assert_eq!(ping(&mut world), [Message::Notice(Notice::Unspoken(build(NEW).release))]);
     let unspoken = [1, 2].map(|it| world.managers[it].core.unspoken_release());
-    assert_eq!(unspoken, [None, Some(build(3).release)]);
+    assert_eq!(unspoken, [None, Some(build(NEW).release)]);
 }
 
 #[test]
 fn the_active_release_survives_a_rebuild_of_the_map() {
     let mut world = all_upgraded();
-    finish(&mut world, 3).unwrap();
+    finish(&mut world, NEW).unwrap();
     lose_etcd_and_managers(&mut world);
-    install_managers(&mut world, 3);
+    install_managers(&mut world, NEW);
     world.run(5);
     assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
     world.run_until_healthy(20);
-    assert_eq!(world.status(0).active_release, 3);
+    assert_eq!(world.status(0).active_release, NEW);
 }
 
 /// It takes effect whenever the drives save it, so an operator must not think that the old build can go back.
@@ -143,9 +146,9 @@ fn the_active_release_survives_a_rebuild_of_the_map() {
 fn a_finish_that_has_timed_out_is_shown_as_done() {
     let mut world = all_upgraded();
     world.catalogs.deaf_groups.extend(world.servers.iter().flat_map(|it| it.routes.keys()));
-    assert!(finish(&mut world, 3).unwrap_err().contains("waiting to be saved"));
+    assert!(finish(&mut world, NEW).unwrap_err().contains("waiting to be saved"));
     let Ok(Response::Upgrade(status)) = world.call(1, Request::ShowUpgrade) else { panic!() };
-    assert_eq!((status.active_release, world.status(1).active_release), (3, 3));
+    assert_eq!((status.active_release, world.status(1).active_release), (NEW, NEW));
 }
 
 #[test]
@@ -160,18 +163,63 @@ fn a_cancelled_flattening_gives_its_room_back_before_the_upgrade_is_finished() {
     world.script.slow_verification = false;
     world.run(10);
     assert!(is_dropped(&world) && !world.volume(0, Request::Show { name: name() }).merging);
-    assert_eq!(world.status(0).active_release, 2);
+    assert_eq!(world.status(0).active_release, OLD);
 }
 
-/// Its gateway has heard of the finish from another manager.
-#[test]
-fn a_ticket_waits_at_a_manager_that_has_yet_to_see_the_upgrade_finish() {
+const ACTIVE_RELEASE: &str = "holdfast/active-release";
+
+/// Such a map has no record of its release. The managers start again, and have heard of no build.
+pub fn as_of_release_2(world: &mut World) {
+    world.etcd.entries.remove(ACTIVE_RELEASE).unwrap();
+    install_managers(world, NEW);
+}
+
+fn left_by_release_2() -> World {
     let mut world = all_upgraded();
-    start(&mut world, 0, "a", 1);
-    world.volume(0, crate::world::create("db", 1 << 30, 1));
-    let id = world.volume(0, crate::volumes::attach("a", false)).attachments[0].id.parse().unwrap();
-    let before = world.status(0).revision;
-    crate::jobs::gateway_makes(&mut world, holdfast_map::Move::Admit { id, ticket: 1 });
-    let status = world.status(0);
-    assert_eq!((status.healthy, status.revision), (true, before));
+    as_of_release_2(&mut world);
+    world.introduce_managers();
+    world
+}
+
+/// The other managers may be serving processes of release 2, which this build cannot hear.
+#[test]
+fn a_lone_new_manager_changes_nothing_in_a_map_of_release_2() {
+    let mut world = left_by_release_2();
+    let before = world.etcd.revision();
+    (0..3).for_each(|it| connect(&mut world, Endpoint::Manager(ManagerId(it)), OLD));
+    world.run(20);
+    assert_eq!(world.etcd.revision(), before);
+    assert_says(&world.status(0), "run `holdfast upgrade finish` first");
+}
+
+#[test]
+fn a_map_of_release_2_is_raised_once_that_shuts_nobody_out_who_could_be_served() {
+    for are_managers_new in [false, true] {
+        let mut world = left_by_release_2();
+        let release = if are_managers_new { NEW } else { OLD };
+        (0..3).for_each(|it| connect(&mut world, Endpoint::Manager(ManagerId(it)), release));
+        for index in (0..4).filter(|_| !are_managers_new) {
+            let from = server(&world, index);
+            connect(&mut world, from, OLD);
+        }
+        world.run_until_healthy(20);
+        assert!(world.etcd.entries.contains_key(ACTIVE_RELEASE));
+        assert_eq!(world.status(0).active_release, OLD);
+    }
+}
+
+/// A manager of release 3 could not write such a record again while it took release 2 to be active.
+#[test]
+fn a_new_map_names_its_release_before_it_has_any_drive() {
+    let mut world = World::new(3, 4, 1);
+    world.servers.iter_mut().for_each(|it| it.up = false);
+    world.run(5);
+    assert!(world.etcd.entries.is_empty(), "an etcd that may have been emptied is written to");
+    world.servers.iter_mut().for_each(|it| it.up = true);
+    while !world.etcd.entries.keys().any(|it| it.starts_with("holdfast/drives/")) {
+        world.run(1);
+    }
+    let entries = &world.etcd.entries;
+    let drives = entries.iter().filter(|it| it.0.starts_with("holdfast/drives/"));
+    assert!(drives.map(|it| it.1.modified).min() > Some(entries[ACTIVE_RELEASE].modified));
 }

@@ -58,16 +58,10 @@ impl Target<'_> {
         let series = repository.series(source)?;
         let (from, new) = (format!("{source}@{}", backup.name()), self.blank(&backup.origin)?);
         let unfinished = import_name(&self.name)?;
-        // Managers of release 2 tell of a loss only so.
-        let has_no_loss = || {
-            client
-                .status(false)
-                .is_ok_and(|it| it.map_current && !it.damaged.volumes.contains(&unfinished))
-        };
         let resumable = || {
             anyhow::Ok(if_found(client.show(&unfinished))?.filter(|it| {
                 (it.size_bytes, Some(&it.project)) == (new.size_bytes, new.project.as_ref())
-                    && it.unfinished.map_or_else(has_no_loss, |it| it == Unfinished::New)
+                    && it.unfinished == Some(Unfinished::New)
                     && it.labels.get(MARK_LABEL).is_some_and(|mark| backup.has_made(mark))
             }))
         };

@@ -20,11 +20,11 @@ impl Client {
     }
 
     pub fn show_job(&self, id: &str) -> Result<JobInfo, Error> {
-        self.call(&Call::get(path(id, ""))).map(JobInfo::with_true_state)
+        self.call(&Call::get(path(id, "")))
     }
 
     pub fn cancel_job(&self, id: &str) -> Result<JobInfo, Error> {
-        self.change(&Call::post(path(id, "/cancel"), &())).map(JobInfo::with_true_state)
+        self.change(&Call::post(path(id, "/cancel"), &()))
     }
 
     /// The job once it has ended, or as it is when time runs out. `observe` sees it on the way.
@@ -42,21 +42,7 @@ impl Client {
     }
 
     pub(super) fn begin_job(&self, volume: &str, job: &NewJob) -> Result<JobInfo, Error> {
-        self.change(&Call::post(volume_path(volume, "/jobs"), job)).map(JobInfo::with_true_state)
-    }
-
-    /// `job` makes a delete or a rollback of this attached volume, with or without force.
-    pub(super) fn force_job(
-        &self,
-        volume: &VolumeInfo,
-        job: impl Fn(bool) -> NewJob,
-    ) -> Result<(), Error> {
-        if volume.attachments.iter().any(|it| it.generation.is_some()) {
-            return self.begin_job(&volume.name, &job(true)).map(drop);
-        }
-        // Early in an upgrade the managers run release 2, which shows no such generation, and takes two steps.
-        self.ask_detach(&volume.name, true)?;
-        Self { seen: None, ..self.about(volume) }.begin_job(&volume.name, &job(false)).map(drop)
+        self.change(&Call::post(volume_path(volume, "/jobs"), job))
     }
 
     /// For a job that detaches the volume, if that is attached and has no client.
@@ -76,7 +62,7 @@ impl Client {
         if job.state == JobState::Running {
             let afresh = Self { seen: None, subject: None, ..self.clone() };
             let cancelled = afresh.add(&Call::post(path(&id, "/cancel"), &()));
-            job = cancelled.map(JobInfo::with_true_state).map_err(may_go_on)?;
+            job = cancelled.map_err(may_go_on)?;
         }
         if job.state == JobState::Done {
             return Ok(());

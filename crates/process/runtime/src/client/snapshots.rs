@@ -123,7 +123,7 @@ impl Client {
         // A protected one is refused at once, so that nobody stops its guest in vain.
         match before.gateway.clone().filter(|_| !before.protected) {
             Some(_) if force => {
-                looking.force_job(&before, job).and_then(|()| same.show(&to.volume))
+                looking.begin_job(&before.name, &job(true)).and_then(|_| same.show(&to.volume))
             }
             Some(gateway) => {
                 looking.run_job(before, &job(false), timeout)?;

@@ -1,41 +1,13 @@
 //! The last step of an import. Invariant: the managers judge whether its writes were saved.
 
-use holdfast_manager::api::{Error, ErrorKind, Finish, Unfinished, VolumeInfo, VolumeSettings};
+use holdfast_manager::api::{Error, ErrorKind, Finish, VolumeInfo};
 use holdfast_trust::Role;
 
 use super::{Call, Client, volume_path};
 
 impl Client {
     pub fn finish(&self, name: &str, how: &Finish) -> Result<VolumeInfo, Error> {
-        let at_once = || match self.add(&Call::post(volume_path(name, "/finish"), how)) {
-            Err(why) if why.message.starts_with("there is no POST") => None,
-            outcome => Some(outcome),
-        };
-        // A newer manager may have taken over meanwhile, and refuses the steps.
-        at_once().unwrap_or_else(|| {
-            self.finish_at_release_2(name, how).or_else(|why| at_once().unwrap_or(Err(why)))
-        })
-    }
-
-    /// Its managers lack that request, and run beside this program during an upgrade.
-    fn finish_at_release_2(&self, name: &str, how: &Finish) -> Result<VolumeInfo, Error> {
-        let (looking, mut volume) = (self.as_of_now()?, self.show(name)?);
-        if (volume.id, volume.generation) != (how.id, how.generation)
-            || (volume.released != how.generation && !how.accept_partial)
-        {
-            return Err(ErrorKind::Conflict.because(format!("{name} was taken from this import")));
-        }
-        if volume.labels.contains_key(Unfinished::LABEL)
-            || volume.unfinished == Some(Unfinished::Mixed)
-        {
-            let labels = [(Unfinished::LABEL.to_owned(), None)].into();
-            volume = looking.set(name, &VolumeSettings { labels, ..VolumeSettings::default() })?;
-        }
-        if let Some(to) = &how.name {
-            volume = looking.rename(&volume, to)?;
-        }
-        let settings = VolumeSettings { protected: Some(true), ..VolumeSettings::default() };
-        if how.protect { self.about(&volume).set(&volume.name, &settings) } else { Ok(volume) }
+        self.add(&Call::post(volume_path(name, "/finish"), how))
     }
 
     /// Its credential is a project's, so all that it sees or makes is in that project.

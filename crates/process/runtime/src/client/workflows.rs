@@ -132,7 +132,7 @@ impl Client {
         self.check_delete(name, with_snapshots)?;
         let job = |force| NewJob::Delete { id, with_snapshots, purge, force };
         match force {
-            true => looking.force_job(&volume, job)?,
+            true => drop(looking.begin_job(&volume.name, &job(true))?),
             false => looking.run_job(volume, &job(false), timeout)?,
         }
         Ok(id)

@@ -170,9 +170,7 @@ fn offer<'a>(
         None => checks::check_room_to_attach(map, volume, new.gateway)?,
     }
     if new.name.is_some() && settled.is_none() {
-        map.attachments_within_project(volume)
-            .may_open(&new, true)
-            .map_err(|why| refusal(volume, why))?;
+        map.attachments_of(volume).may_open(&new, true).map_err(|why| refusal(volume, why))?;
     }
     Ok(change(map, volume, now.offering(new)))
 }

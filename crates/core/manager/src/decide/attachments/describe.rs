@@ -92,7 +92,6 @@ fn describe(
             &spec.name,
             attachment.id,
             attachment.name.is_some(),
-            view.map.active_release(),
         ),
         from: attachment.from.map(|it| it.to_string()),
         ready,

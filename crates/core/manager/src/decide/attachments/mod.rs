@@ -10,7 +10,6 @@ mod end;
 pub mod gateways;
 
 use holdfast_block::VolumeId;
-use holdfast_format::Release;
 use holdfast_map::{AttachmentId, Attachments, GatewayId, LaneId, Move};
 use holdfast_wire::catalog::Subject;
 
@@ -61,18 +60,11 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
     let Proposal { lane, serial, step, .. } = proposal;
     let volume = map.volumes.get(&id).filter(|_| !proposal.may_be_outlived(map))?;
     let before = &volume.attachments;
-    // The gateway may have heard of the upgrade's finish first. Its next report asks again.
-    if matches!(step, Move::Admit { .. }) && map.active_release() < Release::THREE {
-        return None;
-    }
     if let Move::Open { migrates } = step {
         map.attachments_of(volume).may_open(before.at(lane.gateway)?.1, migrates).ok()?;
     }
     let mut after = with(volume, before.after(lane.gateway, serial, step)?);
     if matches!(step, Move::Yield | Move::Abandon) && before.leaving.is_some() {
-        if super::unfinished::is_finished_by_a_release(map, volume) {
-            after.mark_mixed(false);
-        }
         map.note_saved(&mut after, volume.generation);
     }
     if let Move::Admit { .. } = step {

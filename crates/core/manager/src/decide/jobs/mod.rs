@@ -8,7 +8,6 @@ mod progress;
 use std::ops::Bound;
 
 use holdfast_block::VolumeId;
-use holdfast_format::Release;
 
 use self::progress::describe;
 pub use super::job_ids::{Aim, JobId};
@@ -37,7 +36,7 @@ pub fn decide(
                 job if job.state == JobState::Unknown && was_running => {
                     Response::Job(JobInfo { state: JobState::Cancelled, ..job })
                 }
-                job => answer(view.map, job),
+                job => Response::Job(job),
             }));
         }
         JobRequest::Advance { id } => {
@@ -46,16 +45,7 @@ pub fn decide(
         JobRequest::Begin { volume, job } => errands::begin(view, (volume, job), entropy, first)?,
         JobRequest::Remove { place } => notices::begin_removal(view, place)?.map(JobId::Remove),
     };
-    Ok(step.map(|id| answer(view.map, describe(view, &id))))
-}
-
-fn answer(map: &Mirror, job: JobInfo) -> Response {
-    Response::Job(match job.state {
-        JobState::Unknown if map.active_release() < Release::THREE => {
-            JobInfo { state: JobState::Cancelled, is_unknown: true, ..job }
-        }
-        _ => job,
-    })
+    Ok(step.map(|id| Response::Job(describe(view, &id))))
 }
 
 fn parse(id: &str) -> Result<JobId, Error> {

@@ -75,7 +75,6 @@ pub fn describe(view: View, id: &JobId) -> JobInfo {
         place,
         project,
         state,
-        is_unknown: false,
         waiting_for,
     }
 }

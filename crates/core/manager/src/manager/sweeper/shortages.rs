@@ -1,17 +1,14 @@
 //! Whose trash must make room on a drive, and how much of it.
 //!
-//! Invariant: only servers are believed, and only about a write with data that would otherwise be refused. One of
-//! release 2 says only that it will soon refuse writes, so there the gateways say whose they are.
+//! Invariant: only servers are believed, and only about a write with data that would otherwise be refused.
 //! Every doubt about what a purge frees is settled by purging less, and looking again.
 
 use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_format::Release;
-use holdfast_map::{Endpoint, GroupRecord};
-use holdfast_wire::control::Headroom;
+use holdfast_map::GroupRecord;
 
-use crate::decide::{states, trash, usage};
+use crate::decide::{trash, usage};
 use crate::fleet::View;
 use crate::mirror::{Key, Mirror, TrashId, VolumeRecord};
 
@@ -23,19 +20,9 @@ fn groups_on(map: &Mirror, drive: DriveId) -> impl Iterator<Item = &GroupRecord>
     map.groups_on(drive).map(|id| &map.groups[&id]).filter(move |it| it.awaits(drive))
 }
 
-/// Its server reports no shortage.
-fn runs_release_2(view: View, drive: DriveId) -> bool {
-    let build =
-        view.map.drives.get(&drive).and_then(|it| view.fleet.builds.of(Endpoint::Shard(it.shard)));
-    build.is_some_and(|it| it.release < Release::THREE)
-}
-
 pub fn projects_held_up_by(view: View<'_>, drive: DriveId) -> BTreeSet<&str> {
     let map = view.map;
-    if !view.bay(drive).is_some_and(|it| {
-        it.shortage.is_out_of_room
-            || (it.headroom == Headroom::Critical && runs_release_2(view, drive))
-    }) {
+    if !view.bay(drive).is_some_and(|it| it.shortage.is_out_of_room) {
         return BTreeSet::new();
     }
     let writes = groups_on(map, drive).filter_map(|group| {
@@ -43,10 +30,7 @@ pub fn projects_held_up_by(view: View<'_>, drive: DriveId) -> BTreeSet<&str> {
         Some(held_up.range((group.id, VolumeId(0))..=(group.id, VolumeId::MAX)))
     });
     let volumes = writes.flatten().filter_map(|(_, id)| map.volumes.get(id));
-    let unreported = groups_on(map, drive).filter(|it| runs_release_2(view, it.primary));
-    let written = (unreported.flat_map(|it| map.volumes_in(it.id)).map(|id| &map.volumes[&id]))
-        .filter(|it| states::of(view, it).1.is_some_and(|it| it.is_writing));
-    volumes.chain(written).map(|it| it.tenancy.project.as_str()).collect()
+    volumes.map(|it| it.tenancy.project.as_str()).collect()
 }
 
 /// Whether the drive has yet to free enough of what has been purged already.

@@ -129,14 +129,6 @@ fn known_bug_a_token_is_forgotten_in_the_end() {
 }
 
 #[test]
-fn release_2_is_told_of_no_state_of_a_job_that_it_cannot_read() {
-    let mut world = crate::unfinished::amid_an_upgrade();
-    let id = format!("delete:{}", world.volume(0, create("new", SIZE, 1)).id);
-    let job = ask(&mut world, JobRequest::Show { id });
-    assert_eq!((job.state, job.with_true_state().state), (JobState::Cancelled, JobState::Unknown));
-}
-
-#[test]
 fn a_snapshot_that_lives_on_under_another_name_is_not_called_deleted() {
     let mut world = world_with("db");
     run(&mut world, [take("db@s")]);

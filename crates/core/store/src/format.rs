@@ -53,6 +53,7 @@ impl Format {
             journal_start: 0,
             starts: 0,
             dropped_at: None,
+            drops_are_unsealed: false,
             index: Default::default(),
             spill: None,
             proof: Default::default(),

@@ -85,6 +85,9 @@ pub struct Superblock {
     /// The count of starts when a recovery last dropped changes that may have been durable. The caller has
     /// taken note of that once it has counted another start.
     pub dropped_at: Option<u64>,
+    /// No recovery has dropped anything since the last session that wrote no seals. It is the block's last
+    /// byte, which release 3 ignores and clears. So it needs no release to be active, and is never stale.
+    pub drops_are_unsealed: bool,
     pub index: Tree,
     /// Its first block, if there is one.
     pub spill: Option<NodeRef>,
@@ -186,6 +189,7 @@ impl Superblock {
         let roots = FORMAT.shapes(release).encode(&roots);
         let roots = roots.expect("the format that is written can express them");
         block[size_of::<Fields>()..][..roots.len()].copy_from_slice(&roots);
+        block[BLOCK_BYTES - 1] = self.drops_are_unsealed.into();
         let checksum = checksum_of(&block);
         block[CHECKSUM_AT].copy_from_slice(&checksum.to_le_bytes());
         block
@@ -237,6 +241,7 @@ impl Superblock {
             journal_start: fields.journal_start.get(),
             starts: fields.starts.get(),
             dropped_at,
+            drops_are_unsealed: rest.last() == Some(&1),
             index,
             spill,
             proof,
@@ -285,6 +290,6 @@ mod tests {
         let owner = Owner::new(&"h".repeat(LONGEST_HOST_ID), &"s".repeat(LONGEST_SERVER_NAME));
         let proof = Proof::Shadows { places: [1 << 36; 2] };
         let owner = Release::LATEST.size_of(&(Some(owner), Some(u64::MAX), proof)).unwrap();
-        assert!(size_of::<Fields>() + roots + owner <= BLOCK_BYTES, "{roots} and {owner} bytes");
+        assert!(size_of::<Fields>() + roots + owner < BLOCK_BYTES, "{roots} and {owner} bytes");
     }
 }

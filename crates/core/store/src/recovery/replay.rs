@@ -218,6 +218,7 @@ impl Replay {
         options: &OpenOptions,
     ) -> Result<Recovered, OpenError> {
         let dropped = self.dropped();
+        let drops_anew = dropped != Dropped::NOTHING && !self.is_unnoted();
         let rebuilt = self.rebuilt.iter().filter(|(it, _)| *it < self.durable).count() as u64;
         let Self { mut superblock, mut loaded, end, .. } = self;
         let shadows = &self.seals.shadows;
@@ -248,7 +249,10 @@ impl Replay {
         let unique = [options.entropy, superblock.generation].map(u64::to_le_bytes);
         let session =
             Session::sealing(superblock.identity.key.of_bytes(unique.as_flattened()).0, end);
-        let was_sealed = superblock.sessions.last().is_some_and(|last| last.seals());
+        let seals = superblock.sessions.last().map(|last| last.seals());
+        superblock.drops_are_unsealed =
+            seals == Some(false) || (superblock.drops_are_unsealed && !drops_anew);
+        let was_sealed = seals.is_some() && !superblock.drops_are_unsealed;
         superblock.sessions.retain(|session| session.first < end);
         superblock.sessions.truncate(MAX_SESSIONS - 1);
         superblock.sessions.push(session);
@@ -267,10 +271,13 @@ impl Replay {
         Ok(Recovered { loaded, superblock, seal, dropped, was_sealed, rebuilt, fillers, writes })
     }
 
+    /// Whether the last session has disowned the records that said what its recovery dropped.
+    fn is_unnoted(&self) -> bool {
+        self.superblock.dropped_at == Some(self.loaded.index.starts)
+    }
+
     fn dropped(&self) -> Dropped {
-        let index = &self.loaded.index;
-        // The last session has disowned the records that said what its recovery dropped.
-        let is_unnoted = self.superblock.dropped_at == Some(index.starts);
+        let (index, is_unnoted) = (&self.loaded.index, self.is_unnoted());
         if !is_unnoted && !self.seals.may_cover(self.end) {
             return Dropped::NOTHING;
         }

@@ -116,3 +116,32 @@ fn what_was_dropped_is_reported_until_a_start_is_counted() {
     rig.commit(Step::Starts(1));
     assert_eq!(dropped(&mut reopened(&rig, &[], &ZEROS)), [0, 0]);
 }
+
+/// A doubt outlives the start that found it, and so must its cause.
+#[test]
+fn what_an_unsealed_session_lost_never_passes_for_damage_and_a_later_loss_does() {
+    let mut rig = Rig::on(crate::golden::drive_of_release_1(), 1);
+    for is_counted in [false, false, true, true, false] {
+        rig.open(false).unwrap();
+        assert!(!rig.store().was_sealed());
+        if is_counted {
+            let starts = rig.store().starts();
+            rig.commit(Step::Starts(starts + 1));
+        }
+        rig.power_cut();
+        rig.history = Default::default();
+    }
+    rig.open(false).unwrap();
+    rig.settle();
+    let starts = rig.store().starts();
+    rig.submit(Step::Starts(starts + 1)).unwrap();
+    while rig.start_one() {}
+    let ring = rig.store().layout().journal.clone();
+    let frame =
+        Vec::from_iter(rig.drive.volatile().addresses().into_iter().filter(|it| ring.contains(it)));
+    let mut rig = reopened(&rig, &frame, &GARBAGE);
+    for _ in 0..2 {
+        assert!(dropped(&mut rig) == [ANY, ANY] && rig.store().was_sealed());
+        rig = reopened(&rig, &[], &ZEROS);
+    }
+}

@@ -247,7 +247,7 @@ impl Recovery {
                     let formatted = recovered.superblock.layout.blocks;
                     if formatted < self.blocks {
                         let signpost = [(self.blocks - 1, signpost::encode(formatted))];
-                        self.io.write_blocks(Purpose::WritePages, 0, &signpost);
+                        self.io.write_blocks(Purpose::WriteSignpost, 0, &signpost);
                     }
                     Stage::Commit { recovered, is_flushed: self.io.is_idle() }
                 }

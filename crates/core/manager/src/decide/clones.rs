@@ -37,6 +37,11 @@ pub fn create<'a>(
     {
         return Ok(Step::Done(made));
     }
+    // It would have gone to its source's project, and the source may have moved since.
+    if new.project.is_none() && seen.is_none() {
+        let births = map.births_in_any_project(token.stamp);
+        volumes::check_unspent(map, project.as_deref().unwrap_or_default(), &births, seen)?;
+    }
     let (parent, snapshot) = lookup::ready_snapshot(map, of)?;
     if parent.history.parents.len() >= MOST_PARENTS {
         return Err(ErrorKind::Conflict.because(format!(

@@ -184,19 +184,19 @@ pub fn made_before<'a>(
             Err(names::name_is_taken(name))
         }
         Some(made) => Ok(Some(made)),
-        None => check_unspent(map, project, token, seen).map(|()| None),
+        None => check_unspent(map, project, &[Birth::of(project, token.stamp)].into(), seen)
+            .map(|()| None),
     }
 }
 
 /// A stamp leaves the name out, so a match is either a repeat after a rename or a token's second use.
-fn check_unspent(
+pub fn check_unspent(
     map: &Mirror,
     project: &str,
-    token: Token,
+    births: &BTreeSet<Birth>,
     seen: Option<Revision>,
 ) -> Result<(), Error> {
-    let birth = Birth::of(project, token.stamp);
-    let (id, fate) = if let Some(made) = map.volume_born(birth) {
+    let (id, fate) = if let Some(made) = births.iter().find_map(|&it| map.volume_born(it)) {
         let fate = match (made.tenancy.project == project, &made.trashed) {
             (false, _) => "is now in another project".to_owned(),
             (true, Some(_)) => format!("is now in the trash as {:?}", made.own_name()),
@@ -204,7 +204,7 @@ fn check_unspent(
         };
         (made.spec.id, fate)
     // A caller that names a revision has either seen the purge, or is refused as too late.
-    } else if let Some(id) = seen.is_none().then(|| map.purged_volume_born(birth)).flatten() {
+    } else if let Some(id) = seen.is_none().then(|| map.purged_volume_born(births)).flatten() {
         (id, "has been purged".to_owned())
     } else {
         return Ok(());

@@ -64,6 +64,18 @@ fn purge(name: &str) -> Request {
 }
 
 #[test]
+fn a_clones_token_outlasts_a_move_of_its_source() {
+    let (mut world, request) = (world_with("db"), clone("db@s", "new"));
+    run(&mut world, [take("db@s"), request.clone(), new_project("acme")]);
+    rename(&mut world, "new", "other");
+    let settings = VolumeSettings { project: Some("acme".into()), ..Default::default() };
+    run(&mut world, [Request::Set { name: "db".into(), settings }]);
+    assert_eq!(refusal(&mut world, request.clone()), ErrorKind::Conflict);
+    run(&mut world, [purge("other")]);
+    assert_eq!(refusal(&mut world, request), ErrorKind::Conflict);
+}
+
+#[test]
 fn a_token_outlasts_a_move_a_purge_and_a_rebuild_of_the_map() {
     for (request, moves) in [(create("new", SIZE, 5), true), (clone("db@s", "new"), false)] {
         let mut world = world_with("db");

@@ -15,10 +15,10 @@ use holdfast_wire::control::Headroom;
 
 use super::copysets::{self, Copyset};
 use super::erasure;
+use crate::Config;
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::mirror::shuffle;
-use crate::{COPIES, Config};
 
 const STANDBYS: usize = 2;
 /// Guests wait while these are tried. If none will do, the primary is probably the one that is cut off.
@@ -53,14 +53,17 @@ impl<'a> Candidates<'a> {
 
     /// Replaces the standbys of a group that needs a witness and has none that is up and in service,
     /// as when they went dark with the copies beside them. A group needs one if it serves from two
-    /// drives, or is about to: a third is to be taken out of service, or `next` gives a lone survivor
+    /// racks, or is about to: a third is to be taken out of service, or `next` gives a lone survivor
     /// a new member.
     pub fn replace_silent(&mut self, config: &Config, next: &mut GroupRecord, now: &GroupRecord) {
         let view = self.view;
         let is_in_service = |drive| view.map.duty(drive) == Duty::InService;
         let is_ready = |drive| view.is_up(drive) && is_in_service(drive);
         let is_needed = match view.is_serving(now) {
-            true => now.awaited().filter(|&drive| is_in_service(drive)).count() < COPIES,
+            true => {
+                let wanted = now.witnesses_wanted(now.counted().filter(|&it| is_in_service(it)));
+                now.witnesses().filter(|&it| is_in_service(it)).count() < wanted
+            }
             false => next.members != now.members,
         };
         if is_needed && !next.pure_standbys().any(is_ready) {

@@ -92,12 +92,14 @@ pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut S
 
 /// Such a group also has a verdict, which says why its copy is out.
 fn warn_of_missing_witnesses(view: View, status: &mut Status) {
-    let lacks_one = |it: &&GroupRecord| it.awaited().count() < COPIES && view.is_serving(it);
+    let lacks_one = |it: &&GroupRecord| {
+        it.witnesses.len() < it.witnesses_wanted(it.counted()) && view.is_serving(it)
+    };
     let groups: Vec<_> = view.map.groups.values().filter(lacks_one).map(|it| it.id).collect();
     if !groups.is_empty() && view.map.drives.len() > COPIES {
         status.warn(
             format!(
-                "There is no witness for {}, so new writes are saved on only two drives.",
+                "There is no witness for {}, so new writes are saved on only two drives, or in only two racks.",
                 some("group", &groups)
             ),
             "Bring back the missing copy, or see that a fourth drive is up and less than 92% full. \

@@ -84,7 +84,7 @@ impl ConfigProposal {
     }
 }
 
-/// Whether a failure would leave writes on only two servers. Managers find
+/// Whether a failure would leave writes in only two racks, with no witness on a third server. Managers find
 /// a witness in advance for the place of a drive that they excuse.
 fn is_unwitnessed(route: &Route, proposal: &Proposal) -> bool {
     let record = &route.record;
@@ -95,7 +95,8 @@ fn is_unwitnessed(route: &Route, proposal: &Proposal) -> bool {
             .iter()
             .any(|it| it.contains(&drive))
     };
-    proposal.counted.len() == 2
+    proposal.counted.len() >= 2
+        && record.witnesses_wanted(proposal.counted.iter().copied()) > 0
         && proposal.witnesses.iter().all(is_beside)
         && record.awaited().any(has_failed)
 }
@@ -110,4 +111,18 @@ fn unchanged(cx: &Context) -> Proposal {
         witnesses: record.witnesses().collect(),
         close_vote: false,
     }
+}
+
+#[test]
+fn a_drop_in_a_move_seeks_a_witness_if_it_leaves_two_racks() {
+    use crate::context::fixture::{A, B, C, Fixture, record};
+
+    let (mut record, to) = (record(&[A, B, C], &[]), DriveId(5));
+    record.members.push(holdfast_map::Member { drive: to, ..record.members[1] });
+    let mut it = Fixture::new(record);
+    let cx = it.cx();
+    let seeks = |counted: [DriveId; 3]| {
+        is_unwitnessed(cx.route, &Proposal { counted: counted.into(), ..unchanged(&cx) })
+    };
+    assert_eq!([[A, B, to], [A, C, to]].map(seeks), [true, false]);
 }

@@ -59,6 +59,29 @@ fn a_guest_starts_although_its_hypervisor_boots_first() -> Result<()> {
     cluster.finish()
 }
 
+/// What the hook says of a snapshot that was exported here, while the gateway has yet to make its socket.
+fn prepare_a_snapshot_before_its_gateway() -> Result<String> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.run("volume create disk --size 4M")?;
+    cluster.run("snapshot create disk@s")?;
+    let xml = cluster.run("volume libvirt-xml disk@s")?;
+    cluster.stop(&cluster.having(Role::Gateway)?)?;
+    let script = r#"rm -f "$1"; echo "$2"/credentials/hypervisor-*.pem"#;
+    let socket = Path::new(crate::libvirt::attribute(&xml, "socket="));
+    let credential = shell::script(script, [socket, cluster.dir()])?;
+    let mut hook = prepare(&cluster, &xml, "--wait 1s");
+    let said = shell::run(hook.env("HOLDFAST_CREDENTIAL", credential.trim())).err();
+    cluster.finish()?;
+    Ok(format!("{said:?}"))
+}
+
+#[test]
+#[should_panic(expected = "it has not waited for the socket")]
+fn known_bug_the_hook_gives_up_on_a_snapshot_with_a_hypervisors_credential() {
+    let said = prepare_a_snapshot_before_its_gateway().unwrap();
+    assert!(said.contains("its socket is missing"), "it has not waited for the socket: {said}");
+}
+
 #[test]
 fn the_hook_does_not_wait_for_an_attachment_that_has_ended() -> Result<()> {
     let cluster = Cluster::up(spec())?;

@@ -106,7 +106,18 @@ every state, which is a power cut at every step. Any message may be late or neve
 | A rebuild of the map | 1, 2, 1 | 1,509,398 |
 | A release 3 member, advice and a restart | 1, 2, 1 | 1,543,829 |
 
-With the 21 searches that each lack a rule, that is about a minute and a half of one core.
+With the 21 searches that each lack a rule, that is about a minute and a half of one core. These larger ones were run once, and held too:
+
+| Search | Writes, swaps, peerings | States |
+|---|---|--:|
+| A copy goes and returns, with an old image and a failure | 1, 2, 1 | 6,070,230 |
+| Two standbys and an old image | 1, 2, 0 | 4,066,530 |
+| Three swaps | 1, 3, 0 | 283,038 |
+| A lone survivor and a standby | 1, 2, 1 | 1,755,781 |
+| `planned`: three swaps and two peerings | 1, 3, 2 | 109,447 |
+| Handovers and a restart, with two writes | 2, 2, 1 | 3,198,881 |
+| The same, with two peerings | 1, 2, 2 | 3,196,993 |
+| Handovers among four members | 1, 3, 1 | 20,900,909 |
 
 Wider bounds also showed two gaps in the older model, which need no change within an epoch. It let a trusted copy succeed although another drive had a write of a later epoch, which the product refuses.
 And it promised to restore a group that had dropped a copy with no witness at all. Both are mended.

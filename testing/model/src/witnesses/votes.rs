@@ -68,6 +68,7 @@ impl Witnesses {
         {
             return Some(own.contents);
         } else if second.delta.is_some_and(|delta| delta.base > own.contents.head)
+            && self.bounds.changes_in_epoch
             && self.obeys(Rule::SecondReachesBack)
         {
             return None;

@@ -11,6 +11,7 @@
 //! models of their own. So is [`attachments`], which alone takes some of its steps from the product.
 //! [`seals`] and [`shadows`] judge a drive's last write, [`marks`] a group that has gone back, and
 //! [`planned`] changes of members and of the lead that need no peering.
+//! [`pools`] and [`moves`] judge two designs that are not built.
 
 pub mod answers;
 pub mod attachments;

@@ -101,7 +101,8 @@ fn fails_if_a_read_goes_to_the_wrong_body() {
 
 #[test]
 fn fails_if_a_snapshots_reader_is_forgotten() {
-    let cases = [(WaitAtAnErasedBody, PLAIN), (CopyOnlySealed, SNAPSHOTS)];
+    let cases =
+        [(WaitAtAnErasedBody, PLAIN), (CarryingSeals, Bounds { hands_over: true, ..SNAPSHOTS })];
     assert_breaks("snapshots never change", &cases);
 }
 

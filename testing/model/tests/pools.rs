@@ -23,7 +23,6 @@ fn holds_while_etcd_is_restored_or_forked() {
 }
 
 #[test]
-#[ignore = "takes a minute"]
 fn holds_with_a_fourth_change() {
     assert_eq!(check(4, 0, None).0, None);
 }

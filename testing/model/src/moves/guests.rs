@@ -3,7 +3,7 @@
 //! Invariant: a gateway goes by its last grant, however old that is. One that has been deposed by
 //! force never hears of it.
 
-use super::state::{ABSENT, BODIES, FIRST, GARBLED, Homes, State, topmost};
+use super::state::{ABSENT, BODIES, Body, FIRST, GARBLED, Homes, State, topmost};
 use super::{GatewayStep, Moves, Rule};
 use crate::steps::require;
 
@@ -38,7 +38,7 @@ impl Moves {
                 let resent =
                     self.layers_sent_to(grant, to).filter(|&it| gateway.retained[it] != ABSENT);
                 // A resend may use a full drive's reserve. One that a seal refuses ends the stream.
-                require(resent.clone().all(|it| it >= usize::from(body.sealed_below)))?;
+                require(resent.clone().all(|it| it >= usize::from(self.sealed_below(body))))?;
                 body.durable = body.held;
                 resent.for_each(|it| body.held.blocks[it] = gateway.retained[it]);
                 (body.fence, gateway.is_open[to]) = (claim, true);
@@ -52,6 +52,12 @@ impl Moves {
             }
         }
         Some(())
+    }
+
+    /// As a stream finds it.
+    fn sealed_below(&self, body: &Body) -> u8 {
+        let carried = if self.obeys(Rule::CarryingSeals) { body.held.carried_below } else { 0 };
+        body.sealed_below.max(carried)
     }
 
     /// Those whose retained writes belong to that body's stream.
@@ -77,7 +83,7 @@ impl Moves {
             state.bodies[body].fence >= Some(id as u8) || state.bodies[body].is_erased
         };
         gateway.is_open[top]
-            && grant.writing >= state.bodies[top].sealed_below
+            && grant.writing >= self.sealed_below(&state.bodies[top])
             && (!grant.has(other) || has_fenced(other) || !self.obeys(Rule::FenceEveryHome))
     }
 
@@ -124,7 +130,6 @@ impl Moves {
         }
         if let (None, Some(top)) = (state.second_snapshot, state.map.second_snapshot()) {
             let homes = Homes { writing: top, ..state.map.homes };
-            // A layer that has been carried was sealed where it came from.
             let is_sealed = |body: usize| {
                 let body_has = &state.bodies[body];
                 homes.layers_in(body) >> body_has.sealed_below.max(body_has.durable.carried_below)

@@ -61,6 +61,8 @@ pub enum Rule {
     HoldMergesUntilErased,
     /// A body takes no copy into a layer that it has carried.
     CarryOnce,
+    /// Nor a guest's write, in any layer beneath one that it has carried.
+    CarryingSeals,
     /// A layer counts as carried only once its copy has been read back and compared.
     Verify,
     /// A move ends only on a durable record of what has been carried.

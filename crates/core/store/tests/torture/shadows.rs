@@ -2,7 +2,7 @@
 
 use holdfast_block::{BLOCK_BYTES, GroupId};
 use holdfast_drive::sim::{Image, UNREADABLE};
-use holdfast_store::{OpenError, Proof, Tuning};
+use holdfast_store::{OpenError, Proof, SEAL_ADDRESSES, Tuning};
 use rand::Rng;
 
 use crate::campaign::{CLEAN, FUA_SEEDS, SHADOWS, Tally, campaign_from};
@@ -118,8 +118,9 @@ fn a_last_write_survives_damage_to_its_shadow_or_to_all_the_rest() {
         for blocks in [&[record][..], &[data], &[record, data], &last.proof[..1], &last.proof] {
             for contents in last.harms(blocks[0]) {
                 let mut rig = last.reopened(blocks, &contents);
-                // The shadow is gone now, so what it gave must be in place.
+                // The shadow is gone now, so what it gave must be in place. The new seals repeat the record.
                 rig.power_cut();
+                SEAL_ADDRESSES.into_iter().for_each(|it| rig.drive.make_unreadable(it));
                 rig.open(false).unwrap();
                 assert_eq!(rig.verify_whole(), last.rig.history.current);
                 assert!(!has_doubts(&mut rig));
@@ -246,6 +247,7 @@ fn a_drive_keeps_its_shadows_until_it_is_told_otherwise_or_garbles_one() {
         rig.open(false).unwrap();
         rig.audit();
         let given_back = rig.store().space().capacity - with_shadows.capacity;
+        assert_eq!(rig.store().space().writable > with_shadows.writable, given_back > 0);
         (rig.store().proof(), given_back)
     };
     let shadows = reopened(None, false);

@@ -30,7 +30,11 @@ Of seeds 0..600, 53 were late. We took each one's longest request from the trace
 | 3 to 6 | 29 | 94 | |
 | All six | 14 | 47 | 43 |
 
-Each change deals the seeds anew, so a count of 29 is good to about 5 either way. The changes were not measured singly. Before them, one of the fresh seeds also failed, with 182 ms for a killed server.
+With the commit path's new core beneath them, another 1,000 fresh seeds (8000000 on) had 38. So the rate is about 4%, and is not shown to be below that. At 4%, a new deal fails the test once in 450.
+
+Each change deals the seeds anew, so a count of 29 is good to about 5 either way. The changes were not measured singly.
+
+One seed in 1,000 or 2,000 still breaks the hard limit of 100 ms for a killed server, as one did before, with 182 ms. In the one that we traced, a guest waited 131 ms two seconds after the kill, with no failover under way. It had queued many writes to one block, and each took a commit of about 10 ms.
 
 ## What failed
 

@@ -30,4 +30,17 @@ Three stores in virtual time, with no network and one seed: `cargo run --release
 
 Streams of 1 MiB writes were unchanged on all three. We had expected it to help [late failovers](late-failovers.md) too, but the simulator's drives are too small to gather.
 
+### On real processes
+
+`scripts/bench-commits --no-floor --seconds 10`, on aged drives and a machine of 32 cores that ran nothing else. Release 3 and this change alternated three times. These are medians, with the range.
+
+| µs | p50 before | After | p99 before | After |
+|---|--:|--:|--:|--:|
+| `harrowgate` | 607 (595–687) | 515 (479–679) | 2,047 (1,959–2,143) | 1,775 (1,735–2,367) |
+| `flush-500us` | 2,239 (2,143–2,255) | 2,127 (2,111–2,159) | 4,767 (4,511–5,087) | 5,055 (5,023–5,055) |
+| `flush-2ms` | 8,959 (8,959–9,087) | 8,703 (8,575–8,767) | 14,719 (14,591–14,975) | 14,399 (14,015–14,911) |
+
+**The databases gain almost nothing.** Only the 3% of p50 at 2 ms is clear of the ranges. At 500 µs the median p99 is 6% worse, within the old range. Harrowgate's drives flush at once, so its difference is probably noise, and its worst run came after the change.
+We had expected about 10% off p99 at 2 ms, from the trial. We did not trace why that is missing. These drives are busy enough that most barriers had several frames already announced, which may be the reason.
+
 The test `however_slow_barriers_are_each_has_one_frame…` counts frames, seals and requests.

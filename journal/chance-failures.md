@@ -79,3 +79,8 @@ The fourth failure was [a slow disk under etcd](bug-etcd-elects-nobody-on-a-slow
 | `releases::` (the last cut), `…the_fastest_server_stays_off`, `everything_comes_back_after_all_of_etcd…`, `a_site_is_renumbered…`, `only_an_operator_trusts_a_lone_survivor`, and the images and cuts of `trust_without_the_third` and `gone_back::` | They cut the power or take images, and then need particular drives to vote. If one had just been dropped, its groups rightly stall. We saw that in `releases::`, and found the rest by reading. | The servers are frozen at the same instant as before. Only if the cluster is not healthy then are they thawed, and frozen again once it is. Their checks are unchanged. |
 | `migration::` (all that use `guests::migrations`) | They took a slowed migration never to end. [It could](bug-emulated-guest-misses-an-interrupt.md#a-fourth-hang-which-was-the-tests). | It cannot. Their checks are unchanged. |
 | Every emulated guest | With one possible processor, QEMU [left out its memory barriers](bug-emulated-guest-misses-an-interrupt.md). | It has room for a second, which stays absent. |
+
+## A demand that was met by luck
+
+`garbled_data_is_noticed_on_every_hop` demanded 20 garbled messages on each hop in 60 seeds, and the hop to the gateway gets about 26. So about one new deal of the seeds in ten failed it, with no promise broken.
+Release 3 gives 28, 19 and 29 in seeds 0..60, 60..120 and 120..180, and the build that failed 18, 25 and 38. The test now runs all 180, and demands 40.

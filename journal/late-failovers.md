@@ -30,7 +30,8 @@ Of seeds 0..600, 53 were late. We took each one's longest request from the trace
 | 3 to 6 | 29 | 94 | |
 | All six | 14 | 47 | 43 |
 
-With the commit path's new core beneath them, another 1,000 fresh seeds (8000000 on) had 38. So the rate is about 4%, and is not shown to be below that. At 4%, a new deal fails the test once in 450.
+With the commit path's new core beneath them, another 1,000 fresh seeds (8000000 on) had 38. After the changes for overload, a third (9000000 on) had 46.
+So the rate is about 4.2%, and the aim of under 4% is missed. At 4%, a new deal fails the test once in 450.
 
 Each change deals the seeds anew, so a count of 29 is good to about 5 either way. The changes were not measured singly.
 

@@ -96,6 +96,9 @@ A **harsh** drive queues FUA as flushes, serves nothing during a flush, and take
 
 Torture runs shadows under both cuts, with switches, compaction, full drives and cuts in a recovery, and on drives that lie. Clean cuts left no doubt. With dirty ones, 87 of 600 seeds met a doubt within twelve cuts, and none lost a reported write. That is no rate for a group, which was not measured.
 
+In one trial, which is not kept, every drive of the simulator was given shadows and clean cuts. It had to ignore the active release, so seeds that mix releases failed on that.
+The other 154 seeds of `stall`, 18 of `cuts` and 28 of `mixed` passed. Of those 154, 3 were [late](late-failovers.md), where seals have about 4%.
+
 ## What is left
 
 1. An offline command that opens a drive with `OpenOptions::tears_cleanly`. Servers pass `None`, and so already keep what it chose.

@@ -36,6 +36,10 @@ Restoring members one after another mixes instants if the command is cut, a new 
 The guide's `jq` for a whole project also left volumes out, silently: all that had a project id if the newest backup was release 2's, and all that remained once a restored volume had been backed up again.
 Sets would have made it longer still, so it became `restore --all-of`.
 
+A separate model run then found that it exited 0 without volumes that were still in use. If a partner had been backed up without a volume, it took that volume to have left the set, and only warned.
+But it may be the partner that left. After one member moved to another project, it "restored 0" of the other's project, and succeeded. It now fails for every volume that it leaves out, but for a former name.
+Restoring such a volume anyway would mix instants where two of three members were backed up by hand. The cost is that a deleted member fails the command until its backups are pruned.
+
 ## The test
 
 One writer puts number n on disk n mod 2, and waits for each answer. Two disks are of one instant only if their numbers differ by one. The test also restores each disk's newest after a cut, and sees that those differ by more.

@@ -1,6 +1,7 @@
 //! The steps of `holdfast backup restore --all-of`.
 //!
-//! Invariant: every volume that was last backed up in a project of that name is restored, or named with the reason.
+//! Invariant: every volume that was last backed up in a project of that name is restored, under the name that it had
+//! then, or else the command names it and fails.
 
 use std::collections::HashSet;
 use std::num::NonZeroUsize;
@@ -66,26 +67,27 @@ impl Restorer<'_> {
             (Settings::belongs_with(&it.origin).is_empty(), std::cmp::Reverse(it.origin.unix_time))
         });
         let (mut tasks, mut planned) = (Vec::new(), HashSet::new());
-        for (volume, backup) in newest {
-            if planned.contains(&volume) {
+        for (volume, backup) in &newest {
+            if planned.contains(volume) {
                 continue;
             }
-            match self.task_for(&volume, &backup, &mut planned) {
+            match self.task_for(volume, backup, &newest, &mut planned) {
                 Ok(task) => {
                     planned.extend(task.iter().map(|it| it.0.clone()));
                     tasks.extend((!task.is_empty()).then_some(task));
                 }
-                Err(error) => fail(&volume, error),
+                Err(error) => fail(volume, error),
             }
         }
         Ok(tasks)
     }
 
-    /// It is empty if an earlier run has done it, or the volume has left its set.
+    /// It is empty if an earlier run has done it, or the volume's set has gone on with it under another name.
     fn task_for(
         &self,
         volume: &str,
         newest: &Backup,
+        others: &[Chosen],
         planned: &mut HashSet<String>,
     ) -> Result<Vec<Chosen>> {
         if let Some(existing) = self.existing(volume)?.filter(|it| Pin::on(it).is_none()) {
@@ -115,9 +117,21 @@ impl Restorer<'_> {
                      `holdfast backup restore {volume} --together` if they still belong together, or else restore each"
                 );
             }
-            eprintln!(
-                "warning: this leaves out {volume}, which is no longer backed up with {partner}. Its last backup is {volume}@{own}"
-            );
+            // The store cannot tell a volume that was deleted from one that still runs, and whose partner has left.
+            let is_renamed = |(name, it): &&Chosen| {
+                name != volume
+                    && it.origin.volume() == newest.origin.volume()
+                    && it.origin.unix_time >= newest.origin.unix_time
+            };
+            let Some((name, _)) = others.iter().find(is_renamed) else {
+                bail!(
+                    "it is not restored, because {partner} has since been backed up without it. If you want it, run \
+                     `holdfast backup restore {volume}@{own} {}`. To have it at one instant with others, name them \
+                     instead of the new name, and add --together",
+                    self.new_name(volume)
+                );
+            };
+            eprintln!("note: this leaves out {volume}, which has been renamed to {name}");
             return Ok(Vec::new());
         }
         let set = self.choose(&[Named { volume: volume.into(), name: None }])?;

@@ -255,8 +255,28 @@ fn a_projects_restore_takes_no_volume_back_to_a_former_set() -> Result<()> {
     let data = noise(1, BLOCK);
     save(&mut open(&cluster, "db")?, &data)?;
     place.run(&cluster, "create db")?;
-    let said = shell::attempt(&mut place.command(&cluster, "restore --all-of acme --suffix 2"))?;
-    assert!(said.code == Some(0) && said.stderr.contains("leaves out wal"), "{}", said.stderr);
+    refused(&mut place.command(&cluster, "restore --all-of acme --suffix 2"), "wal: it is not")?;
     expect_at(&mut open(&cluster, "db2")?, 0, &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_projects_restore_fails_if_it_leaves_out_more_than_a_former_name() -> Result<()> {
+    let (cluster, place) = with_two_disks()?;
+    cluster.run("backup schedule db wal --every 30000d --keep 1")?;
+    place.run(&cluster, "run")?;
+    cluster.run("volume rename wal log")?;
+    let made = place.run(&cluster, "create db log")?;
+    let restored = place.run(&cluster, "restore --all-of acme --suffix 2")?;
+    assert_eq!(restored.as_array().unwrap().len(), 2);
+
+    // It is `log` that leaves, but `db` whose last backup is of the former set.
+    cluster.run("backup schedule log --off")?;
+    place.run(&cluster, "create log")?;
+    let advice = format!("restore db@{} db3", text(&made[0], "name"));
+    refused(&mut place.command(&cluster, "restore --all-of acme --suffix 3"), &advice)?;
+    cluster.run("volume show log3")?;
+    place.run(&cluster, &advice)?;
+    place.run(&cluster, "restore --all-of acme --suffix 3")?;
     cluster.finish()
 }

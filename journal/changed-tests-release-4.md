@@ -1,0 +1,57 @@
+# A second reading of the tests that release 4 changed
+
+A separate model run, which wrote none of these changes, read the difference from release 3. It also compared the body of every Rust test by its name, so that moved files hid nothing.
+It judged by reading, and ran none of the planted bugs. The checker, the simulator's excuses and remains, and nextest's configuration are unchanged.
+
+## Weaker
+
+| Change | How | Outcome |
+|---|---|---|
+| `the_first_flush_after_two_copies_freeze_waits` | It excuses a first flush that is sent within 2 ms, as promise Q5 does. But the test sends it at once, so it would pass on word of any age. The second flush is a new check. | It also has a round that waits until the word is stale, in which no flush may succeed. |
+| The model of witnesses obeyed `SecondReachesBack` in every search | The product has no such rule, so the older searches could have stopped checking it. | It applies only to changes within an epoch. |
+| `a_small_fleet_keeps_its_samples` | The limit of 1.1 is the same, but it is waited for. An imbalance that passes is no longer seen. | Accepted: a former witness keeps its blocks by design. |
+| `support::undisturbed`, in `gone_back::`, `trust_without_the_third` and one test of `corruption::` | It sets the scene up to 50 times, until no group has changed its members. The checks are the same, follow it, and are never repeated. But needless drops no longer fail these tests. | Accepted: they are not about drops. |
+| `garbled_data_is_noticed_on_every_hop` | Its floor for each seed falls by a third, from 20 in 60 seeds to 40 in 180. It was changed after it had failed. | Accepted: the floor only shows that the fault occurs. The promises are checked on the old seeds and 120 more, against twice as many garbled messages. Release 3 gives 76, and the build that failed 81. |
+| The fuzzer `records` | A route that is said in release 1 or 2 may lose its starts. All else must be equal. | Accepted: those formats have no such field. |
+| The model's "two lost copies lose no group" | With a lone survivor, it also exempts a witness that was named after the drop. | Accepted: the one older search with both flags has one swap, and so no such witness. |
+| The model's `proven` | It refuses more successors, so fewer are checked. | Accepted: the product's `exposes` refuses the same. |
+
+## Deleted, each with its rule
+
+| Test or planted bug | The rule that went | What stands in its place |
+|---|---|---|
+| `a_small_write_waits_for_a_barrier_unless_eight_in_a_row_have_been_slow` | Slow barriers let small writes go at once. | Two tests, which count frames, requests and waits at four speeds. Stricter. |
+| `release_2s_command_finishes_by_a_release…`, and the planted `any-fillers-release-finishes` | Release 2's import ends with its hold. | One test that its command is refused, and one that no release makes a volume whole, with a planted bug. |
+| `release_2_is_told_of_no_state_of_a_job…`, `for_a_server_of_release_2_it_is_purged…`, `a_ticket_waits_at_a_manager…` | Each held only while release 2 was active. | Three tests of a map that release 2 left. |
+
+No other test or planted bug is gone.
+
+## Stricter
+
+| Change | How |
+|---|---|
+| `a_copy_rolls_forward_only_from_a_second…` | It expects the wait for the missing drive, and then the old stall. |
+| `a_projects_restore_takes_no_volume_back_to_a_former_set` | It expected success with a volume left out, and now a failure. The reader made this change, so it has had no second reading. |
+| Cinder's `test_a_volume_does_not_move_away…` | It has real snapshots of the driver and of a backup, and two more cases. |
+| `a_flush_waits_once_idle_drives_have_hung…`, `the_longest_owner_fits…`, `a_guest_that_hangs_can_be_asked_why` | Each demands one thing more. |
+| `releases::` | It also repeats calls with old tokens, and one of its tests finishes the upgrade before the last cut. |
+| The managers' `World::run` | It checks the indexes against a recount. |
+| Five cluster tests that never called `finish` | They now look for crashes. |
+| Eleven planted bugs of the commit path | A directed test must catch each, and the simulator still must. |
+
+## As strict
+
+| Change | What was checked |
+|---|---|
+| `scripts/test`, `planted-bugs`, `check-benchmarks`, `known-bugs/run` | Every old step is a job: format, lint, clippy, licences, doc tests, expected failures, the independent check, OpenStack, the API, benchmarks, planted bugs with their controls, and known bugs. The filters leave no test out. A job that selects no test fails. Nothing new is retried. |
+| `corruption::` | The same blocks are damaged on the same drives. The witness's test reads the repairs from the drives, and not from counters. |
+| The cuts that call `freeze_servers_while_healthy` | The servers stop with the same work under way, and the checks are the same. |
+| Guests with room for a second processor, and crawling migrations | Only the harness differs. |
+| etcd's data in memory | No fault of these tests takes the kernel's cache. Measurements of etcd keep it on disk. |
+| The sequencer's tests, now in eight files | Every name is there. Bodies differ only in accessors. |
+| `no_snapshot_is_left_by_failures_or_a_rename`, `one_projects_exports_leave_room…`, `a_full_list_of_orphans…`, `a_guest_that_was_paused_when_it_redialled…` | The scene is set another way, and the assertions are the same. |
+| `neighbouring_releases_speak…`, `upgrades::`, `api::` | The same cases, one release later. |
+| `a_lying_drive_yields_a_prefix_or_an_error`, and the other torture campaigns | The same seeds, with the same dirty cuts. Clean cuts and shadows have seeds of their own. |
+| The rest of the simulator's `seeds.rs` | Only the number of threads differs. |
+| `bench-overload` | Its loads start at set times. Its limits are the same. |
+| The other planted bugs whose text changed | Each makes the same mistake in the moved code. `stream-deletes-a-users-snapshot` names a new test. |

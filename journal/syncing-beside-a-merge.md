@@ -39,6 +39,7 @@ Counted by `copy/member/prunes/tests.rs`, for 200 objects:
 | Differ by one, and either has restarted | All | All | 1 |
 
 In 334 seeds of the simulator's `snapshots` profile, 518 syncs were spared a census, and every run ended with identical copies.
+The simulator seldom needs the lists, though. When a puller ignored its source's, the first of the suite's 600 seeds to be reported was 569. So the rules rest on the directed tests.
 The stall itself has not been timed again.
 
 ## What is left

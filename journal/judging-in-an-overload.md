@@ -15,6 +15,8 @@ Each conviction of a server is also about 900 changes of groups, made as fast as
 **One judgement of the whole fleet** (`limps/congestion.rs`) comes before any of a suspect. A primary's server is waiting if most of its followers are late. The fleet is congested if most such servers are waiting, in two racks.
 Counting late followers instead would not do: with three servers, one limping primary makes two of the three look late.
 
+At first a follower was also late if its drive took 64 ms. The simulator's seed 9 of `strained` showed that to be wrong: erratic drives then hid a server's slow link for good. So only the way there counts.
+
 While that holds, and for 5 s more, evidence is dropped, drops are excused for good, and probations' clocks stand still. The price is that a real limper is left in for as long as the overload lasts. Its groups still drop it if it falls silent.
 
 **One rate** (`manager/pace.rs`) bounds changes that can wait. Managers have no leader, so a rate for each would depend on how many run. Instead each pays for every such change that the map shows, which it tells from the two records alone.
@@ -29,5 +31,6 @@ The guest's p99 stayed at 79 ms, against 7 in the calm, probably because a group
 ## What remains
 
 - None of this has run in a real overload.
+- An overload of the drives alone is not recognised, so it can still use up a probation. It should suspend only the judging of drives, and emptying.
 - Counting a copy again after a drop, and handing the lead back, are the primaries' proposals, and do not share the rate. A manager that held them back would only be asked again, every heartbeat. They need an answer that says to wait.
 - Servers that limp together can still hide each other. Machines of uneven speed made us wary of the second norm there.

@@ -14,7 +14,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
     let (map, noted) = (view.map, &view.map.notices.limps);
     if view.fleet.limps.is_congested() {
         status.warn(
-            "Most servers are late together, so the network or the drives are overloaded. Nothing is put on \
+            "Most servers are late together, so the network or their cores are overloaded. Nothing is put on \
              probation, let back or emptied meanwhile, and little is balanced.",
             "Lower the load, or add capacity.",
         );

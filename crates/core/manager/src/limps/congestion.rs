@@ -11,11 +11,10 @@ use holdfast_wire::lateness::{Lateness, THRESHOLDS};
 
 use super::evidence::Host;
 
-/// A follower is late if one write in so many has spent 32 ms on the way, or 64 ms in its drive. Not far beyond
-/// that, the thresholds could no longer show that a suspect doubles the tail.
+/// A follower is late if one write in so many has spent 32 ms on the way. Not far beyond that, the thresholds could no
+/// longer show that a suspect doubles the tail. Time in drives does not count: erratic ones must not hide a slow link.
 const ONE_IN: u64 = 4;
 const ON_THE_WAY: usize = THRESHOLDS.len() - 2;
-const IN_DRIVE: usize = THRESHOLDS.len() - 1;
 /// Queues empty one after another, and the last would stand out.
 const DRAINS_WITHIN: Duration = Duration::from_secs(5);
 
@@ -29,7 +28,7 @@ pub struct Congestion {
 impl Congestion {
     pub fn hear(&mut self, primary: Host, follower: Host, lateness: &Lateness) {
         if lateness.operations > 0 && follower.rack != primary.rack {
-            let slow = lateness.on_the_way.took[ON_THE_WAY].max(lateness.in_drive.took[IN_DRIVE]);
+            let slow = lateness.on_the_way.took[ON_THE_WAY];
             let (all, late) = self.round.entry(primary).or_default();
             *all += 1;
             *late += u32::from(u64::from(slow) * ONE_IN >= lateness.operations.into());

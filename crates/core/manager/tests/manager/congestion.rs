@@ -42,6 +42,14 @@ fn one_rack_that_is_gravely_late_is_no_overload() {
 }
 
 #[test]
+fn drives_that_are_all_slow_hide_no_slow_link() {
+    let mut world = World::healthy(3, 6, 2);
+    let in_drive = Stage { took: [50; 6], late: [0; 6] };
+    run(&mut world, 10, &|from, to, bay| Lateness { in_drive, ..server0_limps(from, to, bay) });
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+}
+
+#[test]
 fn an_overload_neither_uses_up_a_probation_nor_ends_it() {
     let mut world = World::healthy(3, 6, 1);
     run(&mut world, 8, &server0_limps);

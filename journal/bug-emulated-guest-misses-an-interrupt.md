@@ -33,3 +33,6 @@ Every failed cluster test prints each gateway's counts for its volumes.
 With [random pauses](chance-failures.md), `a_guest_keeps_what_it_read_though_its_gateway_goes_late_in_a_migration` waited for a command's answer until we killed it. The volume had moved meanwhile.
 The test slows a migration near the end of its first pass, and allows no downtime, so that it cannot end. But with a limit of 0, QEMU ends it as soon as that pass is over, and the guest then answered on the other machine.
 By itself such a migration ended after 24 s. With a limit of 5 ms it was still going after 56 passes. All crawling migrations of that test now have this limit.
+
+The full suite met the same hang once, with no pauses. It looked endless, because a guest's command may take 15 minutes, and the question to its stopped kernel took three more.
+The harness now asks QEMU every 30 s whether the guest has migrated away, and fails at once if it has.

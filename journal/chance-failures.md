@@ -68,6 +68,24 @@ The whole suite later failed three times in four on one tree, each time in anoth
 silences one now and then. Repeating a test seldom shows that. So the harness now provokes it: `HOLDFAST_TEST_PAUSES` stops a random process for 100 to 300 ms at a time.
 The fourth failure was [a slow disk under etcd](bug-etcd-elects-nobody-on-a-slow-disk.md).
 
+### What the pauses found
+
+These ran on `75f44bde` with the first four replacements below, about ten at a time, on 32 cores at a load of 100 to 400.
+
+| Run | Tests | Failed | Why |
+|---|--:|--:|---|
+| Servers only, every 700 ms | 286 | 2 | A migration that ended by itself. And the switch itself, which kept a paused server from its SIGTERM. |
+| Any process, every 200 ms: the other cluster tests, and those two | 141 | 3 | A copy was dropped just before a cut. And twice the switch itself: a process that is stopped when `local start` ends gets SIGHUP from the kernel. |
+| The same, for the first run's tests without guests | 238 | 3 | Twice, a copy was dropped between an image and a cut. Once, a server was rightly found to limp. |
+| `testing/independent/short`, with a server paused every 700 ms | 7 stories | 0 | |
+
+None lost data or gave a wrong answer, and none was Holdfast's fault. One pass meets only some of each test's moments, so it cannot show that no such test is left.
+
+The limp is worth a second look. All three servers were paused alike, but by chance one had held up 3.4% of its writes against its peers' 0.7%. It then never kept up for the 20 s that end a probation.
+A machine that is that busy for three minutes would fail any test in this way.
+
+By reading, these still depend on the machine's speed, though none failed: `a_site_serves_within_five_seconds_of_its_boot`, the 20 s that `snapshots::` allows a rebuild, and the tests that give a command `--timeout 1s` and expect particular words.
+
 ### Replaced tests
 
 | Test | Its old check, and why that was wrong | Its new check |
@@ -79,6 +97,7 @@ The fourth failure was [a slow disk under etcd](bug-etcd-elects-nobody-on-a-slow
 | `releases::` (the last cut), `…the_fastest_server_stays_off`, `everything_comes_back_after_all_of_etcd…`, `a_site_is_renumbered…`, `only_an_operator_trusts_a_lone_survivor`, and the images and cuts of `trust_without_the_third` and `gone_back::` | They cut the power or take images, and then need particular drives to vote. If one had just been dropped, its groups rightly stall. We saw that in `releases::`, and found the rest by reading. | The servers are frozen at the same instant as before. Only if the cluster is not healthy then are they thawed, and frozen again once it is. Their checks are unchanged. |
 | `migration::` (all that use `guests::migrations`) | They took a slowed migration never to end. [It could](bug-emulated-guest-misses-an-interrupt.md#a-fourth-hang-which-was-the-tests). | It cannot. Their checks are unchanged. |
 | Every emulated guest | With one possible processor, QEMU [left out its memory barriers](bug-emulated-guest-misses-an-interrupt.md). | It has room for a second, which stays absent. |
+| `gone_back::`, the two `a_drive_that_returns_with…`, and `a_drive_whose_newer_writes_are_given_up…` | Their images must pass for current copies. If a group drops a copy between the image and the cut, the image is rightly found outdated, and the stall that they wait for is another. | If the servers' logs show such a change, the scene is set anew on a fresh cluster, before anything is checked. A longer `--heartbeat` would also do, but would change what is tested. Their checks are unchanged. |
 
 ## A demand that was met by luck
 

@@ -17,8 +17,8 @@ use holdfast_nbd::client::{Client, Error};
 use holdfast_store::{Change, Entry, OpenOptions, Recovery};
 
 use crate::support::{
-    BLOCK, MIB, await_merge, await_stalled_groups, connect, expect_at, json, noise, open, refused,
-    save, spec,
+    BLOCK, MIB, await_merge, await_stalled_groups, connect, expect_at, json, noise, open,
+    proposals, refused, save, spec, undisturbed,
 };
 
 const SIZE: usize = 16 * MIB;
@@ -533,23 +533,29 @@ fn a_merge_waits_for_a_drive_that_was_let_go_and_may_have_a_lost_block() -> Resu
 #[test]
 fn a_drive_whose_newer_writes_are_given_up_first_brings_back_a_lost_block() -> Result<()> {
     const LOST: usize = 5 * MIB;
-    let mut scene = Scene::new()?;
-    let (servers, drives) = (scene.cluster.having(Role::Server)?, scene.cluster.drive_paths()?);
-    let destroyed = crate::support::drive_id(&scene.cluster, "server2")?;
-    // A store that has been idle for a moment knows that its last write was no torn tail.
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    scene.cluster.freeze(&servers)?;
-    scene.cluster.save_drive(&drives[0])?;
-    scene.cluster.start(&servers)?;
-    scene.cluster.wait_healthy()?;
-    scene.disk.write((LOST + BLOCK) as u64, noise(2, BLOCK))?;
-    scene.disk.flush()?;
-    // So no gateway remembers that write.
-    scene.cluster.run("volume detach precious --force")?;
+    let servers = ["server1", "server2", "server3"];
+    let (cluster, (disk, data, drives, destroyed)) = undisturbed(|| {
+        let mut scene = Scene::new()?;
+        let drives = scene.cluster.drive_paths()?;
+        let destroyed = crate::support::drive_id(&scene.cluster, "server2")?;
+        // A store that has been idle for a moment knows that its last write was no torn tail.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        scene.cluster.freeze_servers_while_healthy()?;
+        let before = proposals(&scene.cluster)?;
+        scene.cluster.save_drive(&drives[0])?;
+        scene.cluster.start(&servers)?;
+        scene.cluster.wait_healthy()?;
+        scene.disk.write((LOST + BLOCK) as u64, noise(2, BLOCK))?;
+        scene.disk.flush()?;
+        // So no gateway remembers that write.
+        scene.cluster.run("volume detach precious --force")?;
 
-    // Otherwise the last to die can drop the first, which then is no survivor.
-    scene.cluster.freeze(&servers)?;
-    scene.cluster.kill(&servers)?;
+        // Otherwise the last to die can drop the first, which then is no survivor.
+        scene.cluster.freeze(&servers)?;
+        scene.cluster.kill(&servers)?;
+        Ok((scene.cluster, before, (scene.disk, scene.data, drives, destroyed)))
+    })?;
+    let mut scene = Scene { cluster, disk, data };
     crate::gone_back::lose_the_marks(&mut scene.cluster)?;
     scene.cluster.roll_back_drive(&drives[0])?;
     scene.corrupt(0..1, &[LOST])?;

@@ -12,16 +12,25 @@ use crate::support::*;
 const SERVERS: [&str; 3] = ["server1", "server2", "server3"];
 
 /// The images have `noise(0)`, and the drives `noise(1)`. The volume has one object, so one group differs.
-fn imaged() -> Result<(Cluster, Client)> {
-    let mut cluster = Cluster::up(one_drive_each())?;
-    let mut disk = connect(&cluster.volume("db", "--size 1M")?)?;
-    save(&mut disk, &noise(0, MIB))?;
-    cluster.freeze_servers_while_healthy()?;
-    cluster.drive_paths()?.iter().try_for_each(|drive| cluster.save_drive(drive))?;
-    cluster.start(&SERVERS)?;
-    cluster.wait_healthy()?;
-    save(&mut disk, &noise(1, MIB))?;
-    Ok((cluster, disk))
+/// `cut` ends with the servers stopped.
+fn imaged(cut: impl Fn(&mut Cluster, &mut Client) -> Result<()>) -> Result<(Cluster, Client)> {
+    undisturbed(|| {
+        let mut cluster = Cluster::up(one_drive_each())?;
+        let mut disk = connect(&cluster.volume("db", "--size 1M")?)?;
+        save(&mut disk, &noise(0, MIB))?;
+        cluster.freeze_servers_while_healthy()?;
+        let before = proposals(&cluster)?;
+        cluster.drive_paths()?.iter().try_for_each(|drive| cluster.save_drive(drive))?;
+        cluster.start(&SERVERS)?;
+        cluster.wait_healthy()?;
+        save(&mut disk, &noise(1, MIB))?;
+        cut(&mut cluster, &mut disk)?;
+        Ok((cluster, before, disk))
+    })
+}
+
+fn cut_servers_and_gateway(cluster: &mut Cluster) -> Result<()> {
+    cluster.cut_power(&[&SERVERS[..], &["gateway1"]].concat(), 1)
 }
 
 fn start_all_but_the_third_on_two_images(cluster: &mut Cluster) -> Result<()> {
@@ -59,15 +68,16 @@ fn await_stall(cluster: &Cluster, words: &str) -> Result<()> {
 
 #[test]
 fn after_a_cut_of_the_site_two_images_wait_for_the_intact_third() -> Result<()> {
-    let (mut cluster, mut disk) = imaged()?;
-    // The first change of the files may be of earlier writes.
-    for _ in 0..2 {
-        let read = |it| fs::read(cluster.dir().join(format!("state/manager-{it}.marks"))).ok();
-        let before = [0, 1, 2].map(read);
-        save(&mut disk, &noise(1, MIB))?;
-        eventually("new marks", || Ok((0..3).all(|it| read(it) != before[it]).then_some(())))?;
-    }
-    cluster.cut_everything(1)?;
+    let (mut cluster, _disk) = imaged(|cluster, disk| {
+        // The first change of the files may be of earlier writes.
+        for _ in 0..2 {
+            let read = |it| fs::read(cluster.dir().join(format!("state/manager-{it}.marks"))).ok();
+            let before = [0, 1, 2].map(read);
+            save(disk, &noise(1, MIB))?;
+            eventually("new marks", || Ok((0..3).all(|it| read(it) != before[it]).then_some(())))?;
+        }
+        cluster.cut_everything(1)
+    })?;
     start_all_but_the_third_on_two_images(&mut cluster)?;
     await_stall(&cluster, "have gone back")?;
     cluster.start(&SERVERS[2..])?;
@@ -77,12 +87,13 @@ fn after_a_cut_of_the_site_two_images_wait_for_the_intact_third() -> Result<()> 
 }
 
 fn decide_between_two_histories(option: &str, expected: u64) -> Result<()> {
-    let (mut cluster, mut disk) = imaged()?;
-    // A copy records what is settled with a write, once a second.
-    thread::sleep(Duration::from_millis(1100));
-    save(&mut disk, &noise(1, MIB))?;
-    save(&mut disk, &noise(1, MIB))?;
-    cluster.cut_power(&[&SERVERS[..], &["gateway1"]].concat(), 1)?;
+    let (mut cluster, _disk) = imaged(|cluster, disk| {
+        // A copy records what is settled with a write, once a second.
+        thread::sleep(Duration::from_millis(1100));
+        save(disk, &noise(1, MIB))?;
+        save(disk, &noise(1, MIB))?;
+        cut_servers_and_gateway(cluster)
+    })?;
     lose_the_marks(&mut cluster)?;
     start_all_but_the_third_on_two_images(&mut cluster)?;
     save(&mut open(&cluster, "db")?, &noise(2, MIB))?;
@@ -106,13 +117,14 @@ fn a_group_stops_for_newer_saved_writes_and_can_go_on_without_them() -> Result<(
 
 #[test]
 fn a_gateways_receipts_outlast_its_reloads() -> Result<()> {
-    let (mut cluster, _disk) = imaged()?;
-    for _ in 0..2 {
-        let mut probe = open(&cluster, "db")?;
-        cluster.reload(&["gateway1"])?;
-        eventually("the reload", || Ok(probe.read(0, BLOCK as u32).err()))?;
-    }
-    cluster.cut_servers(1)?;
+    let (mut cluster, _disk) = imaged(|cluster, _| {
+        for _ in 0..2 {
+            let mut probe = open(cluster, "db")?;
+            cluster.reload(&["gateway1"])?;
+            eventually("the reload", || Ok(probe.read(0, BLOCK as u32).err()))?;
+        }
+        cluster.cut_servers(1)
+    })?;
     lose_the_marks(&mut cluster)?;
     start_all_but_the_third_on_two_images(&mut cluster)?;
     await_stall(&cluster, "a gateway was told of saved writes")?;
@@ -123,8 +135,7 @@ fn a_gateways_receipts_outlast_its_reloads() -> Result<()> {
 #[test]
 #[should_panic(expected = "saved blocks read as older data")]
 fn known_bug_drives_that_all_go_back_before_a_mark_pass_for_current() {
-    let (mut cluster, _disk) = imaged().unwrap();
-    cluster.cut_power(&[&SERVERS[..], &["gateway1"]].concat(), 1).unwrap();
+    let (mut cluster, _disk) = imaged(|cluster, _| cut_servers_and_gateway(cluster)).unwrap();
     lose_the_marks(&mut cluster).unwrap();
     cluster.roll_back_drive(&cluster.drive_paths().unwrap()[2]).unwrap();
     start_all_but_the_third_on_two_images(&mut cluster).unwrap();

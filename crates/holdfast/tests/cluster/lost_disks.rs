@@ -9,8 +9,8 @@ use holdfast_nbd::Command;
 use holdfast_nbd::client::{Answer, Client, Completion, Options};
 
 use crate::support::{
-    MIB, await_stalled_groups, connect, expect_at, json, loaded, noise, one_drive_each, refused,
-    save, spec,
+    MIB, await_stalled_groups, connect, expect_at, json, loaded, noise, one_drive_each, proposals,
+    refused, save, spec, undisturbed,
 };
 
 const STALL: Duration = Duration::from_secs(5);
@@ -140,19 +140,22 @@ fn only_an_operator_trusts_a_lone_survivor() -> Result<()> {
 
 /// One drive is replaced, and an operator trusts the second while the third is off.
 fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
-    let mut cluster = Cluster::up(one_drive_each())?;
-    let (uri, drives) = (cluster.volume("disk", "--size 16M")?, cluster.drive_paths()?);
-    // All of them, or a group might drop the one, and its image would then have no vote.
-    cluster.freeze_servers_while_healthy()?;
-    cluster.save_drive(&drives[1])?;
-    cluster.start(&cluster.out_of_action())?;
-    cluster.wait_healthy()?;
-    save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
-    // So no gateway remembers the writes. An idle group soon records that they are settled.
-    cluster.run("volume detach disk")?;
-    std::thread::sleep(Duration::from_secs(2));
-    cluster.freeze_servers_while_healthy()?;
-    cluster.cut_servers(1)?;
+    let (mut cluster, drives) = undisturbed(|| {
+        let mut cluster = Cluster::up(one_drive_each())?;
+        let (uri, drives) = (cluster.volume("disk", "--size 16M")?, cluster.drive_paths()?);
+        // All of them, or a group might drop the one, and its image would then have no vote.
+        cluster.freeze_servers_while_healthy()?;
+        let before = proposals(&cluster)?;
+        cluster.save_drive(&drives[1])?;
+        cluster.start(&cluster.out_of_action())?;
+        cluster.wait_healthy()?;
+        save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
+        // So no gateway remembers the writes. An idle group soon records that they are settled.
+        cluster.run("volume detach disk")?;
+        std::thread::sleep(Duration::from_secs(2));
+        cluster.cut_servers(1)?;
+        Ok((cluster, before, drives))
+    })?;
     cluster.wipe_drive(&drives[0])?;
     if is_an_image {
         crate::gone_back::lose_the_marks(&mut cluster)?;

@@ -1,9 +1,10 @@
 //! What the tests share.
 
+use std::fs;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use holdfast_campaign::{Cluster, Load, PATIENCE, Spec, eventually, shell};
+use holdfast_campaign::{Cluster, Load, PATIENCE, Process, Role, Spec, eventually, shell};
 use holdfast_nbd::client::{Client, Options, Uri};
 use holdfast_verify::Workload;
 use rand::{RngCore, SeedableRng};
@@ -37,6 +38,28 @@ pub fn loaded(spec: Spec) -> Result<(Cluster, Load)> {
     let cluster = Cluster::up(spec)?;
     let load = Load::start(&cluster, 3, &workload())?;
     Ok((cluster, load))
+}
+
+/// For a scene in which images must pass for current. That they cannot if a busy machine has made a group drop
+/// a copy since they were taken, so the scene is then set anew. `set` checks nothing. It ends with the servers
+/// stopped, and gives what [`proposals`] was when it took the images.
+pub fn undisturbed<T>(set: impl Fn() -> Result<(Cluster, usize, T)>) -> Result<(Cluster, T)> {
+    for _ in 0..50 {
+        let (cluster, before, rest) = set()?;
+        if proposals(&cluster)? == before {
+            return Ok((cluster, rest));
+        }
+        eprintln!("a group has changed its members, so the scene is set anew");
+        cluster.finish()?;
+    }
+    anyhow::bail!("the groups keep changing their members")
+}
+
+/// How many times a group has asked for other counted copies.
+pub fn proposals(cluster: &Cluster) -> Result<usize> {
+    let is_one = |it: &&str| it.contains(" proposing ") && !it.contains("PrimaryHandedBack");
+    let count = |it: &Process| Ok(fs::read_to_string(&it.log)?.lines().filter(is_one).count());
+    cluster.processes()?.iter().filter(|it| it.role == Role::Server).map(count).sum()
 }
 
 pub fn connect(uri: &Uri) -> Result<Client> {

@@ -4,11 +4,11 @@
 //! waited for without limit.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
@@ -21,6 +21,8 @@ use crate::{Cluster, eventually};
 
 /// The processor is emulated, so a guest needs more patience than anything else.
 const LONGEST_COMMAND: Duration = Duration::from_secs(900);
+/// Meanwhile, QEMU is asked this often whether it still has the guest.
+const LOOK_EVERY: Duration = Duration::from_secs(30);
 const QEMU_LOG: &str = "logs/qemu.log";
 
 /// The folder that `scripts/build-guest` fills.
@@ -124,7 +126,7 @@ impl Machine {
         });
         let (shell, monitor) =
             (shell?, Monitor::open(monitor?).with_context(|| qemu_said(cluster))?);
-        shell.set_read_timeout(Some(LONGEST_COMMAND))?;
+        shell.set_read_timeout(Some(LOOK_EVERY))?;
         Ok(Self { qemu, shell: BufReader::new(shell), monitor, sockets, console })
     }
 
@@ -171,13 +173,24 @@ impl Machine {
         symptoms(|command, arguments| self.monitor.call(command, arguments), &self.console)
     }
 
+    /// It is empty if QEMU has ended.
+    fn next_line(&mut self) -> Result<String> {
+        let (began, mut line) = (Instant::now(), Vec::new());
+        while let Err(error) = self.shell.read_until(b'\n', &mut line) {
+            ensure!(error.kind() == ErrorKind::WouldBlock, error);
+            ensure!(began.elapsed() < LONGEST_COMMAND, "no answer came in {LONGEST_COMMAND:?}");
+            let state = self.monitor.call("query-status", json!({})).unwrap_or_default();
+            ensure!(state["status"] != "postmigrate", "the guest has migrated away");
+        }
+        Ok(String::from_utf8_lossy(&line).into_owned())
+    }
+
     fn answer(&mut self) -> Result<String> {
         let mut output = String::new();
         loop {
-            let mut line = String::new();
-            let length = self.shell.read_line(&mut line);
-            let length = length.with_context(|| format!("{output}\n{}", self.symptoms()))?;
-            ensure!(length > 0, "the guest has stopped; see logs/guest.log. {output}");
+            let line =
+                self.next_line().with_context(|| format!("{output}\n{}", self.symptoms()))?;
+            ensure!(!line.is_empty(), "the guest has stopped; see logs/guest.log. {output}");
             if let Some(status) = line.trim().strip_prefix("@done ") {
                 ensure!(status == "0", "status {status}: {}", output.trim());
                 return Ok(output.trim().into());

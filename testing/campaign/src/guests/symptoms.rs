@@ -8,7 +8,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use crate::{eventually, shell};
@@ -90,6 +90,7 @@ fn rings(ask: &mut impl Ask) -> Result<String> {
 
 /// Asks the guest's kernel by SysRq, which needs no process of the guest's to run.
 fn blocked_tasks(ask: &mut impl Ask, console: &Path) -> Result<String> {
+    ensure!(ask("query-status", json!({}))?["running"] == true, "its kernel does not run");
     let before = fs::metadata(console)?.len() as usize;
     // The first key makes the console show everything. The last one's heading marks the end.
     for key in ["9", "w", "m"] {

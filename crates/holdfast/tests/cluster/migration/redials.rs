@@ -312,3 +312,14 @@ fn known_bug_a_guest_without_its_last_pages_runs_on_while_both_gateways_are_away
     };
     assert!(!story().unwrap(), "it runs on");
 }
+
+/// The harness would otherwise wait a quarter of an hour for it.
+#[test]
+fn a_command_for_a_guest_that_has_left_fails() -> Result<()> {
+    let mut pair = Pair::new()?;
+    pair.begin()?;
+    pair.finish()?;
+    let error = pair.source.run("true").expect_err("nobody is there to answer");
+    ensure!(format!("{error:#}").contains("has migrated away"), "{error:#}");
+    pair.cluster.finish()
+}

@@ -75,14 +75,18 @@ These ran on `75f44bde` with the first four replacements below, about ten at a t
 | Run | Tests | Failed | Why |
 |---|--:|--:|---|
 | Servers only, every 700 ms | 286 | 2 | A migration that ended by itself. And the switch itself, which kept a paused server from its SIGTERM. |
-| Any process, every 200 ms: the other cluster tests, and those two | 141 | 3 | A copy was dropped just before a cut. And twice the switch itself: a process that is stopped when `local start` ends gets SIGHUP from the kernel. |
+| Any process, every 200 ms: the other cluster tests, and those two | 143 | 3 | A copy was dropped just before a cut. And twice the switch itself: a process that is stopped when `local start` ends gets SIGHUP from the kernel. |
 | The same, for the first run's tests without guests | 238 | 3 | Twice, a copy was dropped between an image and a cut. Once, a server was rightly found to limp. |
 | `testing/independent/short`, with a server paused every 700 ms | 7 stories | 0 | |
+| The lab's campaigns and disasters, every 700 ms, on three crowded cores | 5 | 1 | The flush storm did not reach its 4,000 flushes in flight. |
 
-None lost data or gave a wrong answer, and none was Holdfast's fault. One pass meets only some of each test's moments, so it cannot show that no such test is left.
+None lost data or gave a wrong answer. We traced all but the last, and none of those was Holdfast's fault. One pass meets only some of each test's moments, so it cannot show that no such test is left.
 
 The limp is worth a second look. All three servers were paused alike, but by chance one had held up 3.4% of its writes against its peers' 0.7%. It then never kept up for the 20 s that end a probation.
 A machine that is that busy for three minutes would fail any test in this way.
+
+The flush storm gives itself 30 s to reach its state, and had 2,333 flushes in flight by then. Its guests had taken two minutes to start, and some waited 10 s with no group silent. Without pauses it did not
+make its first cut in 150 s on those cores either, so we suspect the lack of processor time. It is unchanged. The known bugs' scripts, the benchmarks and the OpenStack tests were not run with pauses.
 
 By reading, these still depend on the machine's speed, though none failed: `a_site_serves_within_five_seconds_of_its_boot`, the 20 s that `snapshots::` allows a rebuild, and the tests that give a command `--timeout 1s` and expect particular words.
 
@@ -92,7 +96,7 @@ By reading, these still depend on the machine's speed, though none failed: `a_si
 |---|---|---|
 | `a_witness_repairs_its_blocks…` | Exactly 48 blocks are found to damage, and the counters show 48 repairs. A replaced witness keeps its blocks for a while, and nobody repairs those. | At least 48 are damaged, on every drive that has any. Then three drives must again hold each object's good bytes, read from their files. No block is lost, even once every drive has finished the scrub. With no pause, only the same 48 repairs satisfy it. |
 | `a_small_fleet_keeps_its_samples` | At the first healthy moment the fullest drive has under 1.1 of the mean. Former witnesses still hold blocks then. | The same limit, which it waits for. |
-| `the_first_flush_after_two_copies_freeze_waits` | No flush succeeds after the freeze. The design allows one on word from the last 2 ms. | One may, if it was sent within 2 ms of the freeze. A second follows it at once and must wait. [The bug that the old test found](bug-repeated-flush-reuses-word.md) would answer that one too. |
+| `the_first_flush_after_two_copies_freeze_waits` | No flush succeeds after the freeze. The design allows one on word from the last 2 ms. | One may, if it was sent within 2 ms of the freeze. A second follows it at once and must wait. [The bug that the old test found](bug-repeated-flush-reuses-word.md) would answer that one too. A second reader, a separate model run, found that this nearly always excuses the first flush. So each pair is frozen once more, and a first flush that is sent 3 ms later must wait. |
 | All in `corruption::` | They searched and damaged one drive after another, so a verification could repair one copy before the next was damaged. They also took each drive to have every write. | They wait until the drives have the blocks, find them all, and flip the bits while the servers are frozen. What they then expect is unchanged. |
 | `releases::` (the last cut), `…the_fastest_server_stays_off`, `everything_comes_back_after_all_of_etcd…`, `a_site_is_renumbered…`, `only_an_operator_trusts_a_lone_survivor`, and the images and cuts of `trust_without_the_third` and `gone_back::` | They cut the power or take images, and then need particular drives to vote. If one had just been dropped, its groups rightly stall. We saw that in `releases::`, and found the rest by reading. | The servers are frozen at the same instant as before. Only if the cluster is not healthy then are they thawed, and frozen again once it is. Their checks are unchanged. |
 | `migration::` (all that use `guests::migrations`) | They took a slowed migration never to end. [It could](bug-emulated-guest-misses-an-interrupt.md#a-fourth-hang-which-was-the-tests). | It cannot. Their checks are unchanged. |

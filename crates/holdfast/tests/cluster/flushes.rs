@@ -75,13 +75,16 @@ fn the_first_flush_after_two_copies_freeze_waits() -> Result<()> {
     let uri = cluster.volume("disk", "--size 16M")?;
     for pair in [["server1", "server2"], ["server2", "server3"], ["server3", "server1"]] {
         let pair = [cluster.process(pair[0])?, cluster.process(pair[1])?];
-        match flushes_that_succeed(&uri, || cluster.freeze_at_once(&pair))?[..] {
-            [] => {}
-            [delay] if delay <= Duration::from_millis(2) => {}
-            ref delays => bail!("flushes succeeded that were sent {delays:?} after the freeze"),
+        for lull in [Duration::ZERO, Duration::from_millis(3)] {
+            let strike = || cluster.freeze_at_once(&pair).map(|()| sleep(lull));
+            match flushes_that_succeed(&uri, strike)?[..] {
+                [] => {}
+                [delay] if lull + delay <= Duration::from_millis(2) => {}
+                ref delays => bail!("{lull:?} after the freeze, flushes succeeded: {delays:?}"),
+            }
+            cluster.thaw_at_once(&pair)?;
+            cluster.wait_healthy()?;
         }
-        cluster.thaw_at_once(&pair)?;
-        cluster.wait_healthy()?;
     }
     cluster.finish()
 }

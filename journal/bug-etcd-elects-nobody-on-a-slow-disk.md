@@ -18,6 +18,6 @@ A new member does not answer on its client port until there is a leader, so to t
 The package keeps 150 ms. Its members are on different machines, so none can change the others, and a disk that slow misses the stall budget with any timeout, because each failover waits for a flush of etcd's.
 The timeout can now be set in `etcd.env`, and the managers' advice names a slow disk as a cause. They do not yet measure it.
 
-**The test.** `local::it_starts_on_a_slow_disk_and_says_so` has strace delay each of etcd's flushes by 400 ms. Other test clusters keep etcd's data in memory.
+**The test.** `local::it_starts_on_a_slow_disk_and_says_so` has strace delay each of etcd's flushes by 400 ms. Under the same delay `75f44bde` gives up after two minutes. Other test clusters keep etcd's data in memory.
 
 **The cost.** Three requests for metrics each second while `local up` waits. A disk that turns slow after `local up` has returned is not noticed until that is run again.

@@ -84,6 +84,11 @@ Servers, gateways and generators ran on one busy machine, behind one queue of 16
 | | Proposals | Generators that gave up | Commits a second | Their data, of the wire |
 |---|--:|--:|--:|--:|
 | 12 servers, 375 Mbit/s, 25,000 offered for 20 s. The funnel was 64 units wide at first, and grew only when full. | 5, none of them a drop | 0 | 3,069 | 80% |
+| The same as it is now, for 10 s | 0 | 0 | 2,990 | 78% |
+
+**The second run still failed.** Three of its twelve `verify` guests had no write succeed before they were stopped, and so verified nothing. We have not found out why.
+A volume's share was about two small writes a second, and work that is not prompt gets a quarter of that, so we suspect that larger requests wait too long. In the first run the load began up to 6 s after those guests.
+The 48 servers have not been run again, and release 3 was not run at this size.
 
 ## What failed
 
@@ -99,6 +104,7 @@ Charging prompt work a quarter did not mend the surge's p99, as we had guessed i
 ## What is left
 
 - **The queue of 5 ms is on the edge.** Over a third of its packets are lost, and builds that differed only in the funnel's sizes made 0 to 27 proposals. The transport knows of losses at once, and could tell the funnel and the links.
+- **Some volumes may get almost nothing** in a deep overload, as the `verify` guests did. The simulator's guests make only small writes, and cannot show it.
 - **A delay that is no queue narrows the funnel too**, if it is over 70 ms and in every answer. Links' gates have a way out of that, and the funnel has none.
 - Catching up keeps its own rule, of one small piece in every other round trip for each drive. A rebuild beside an overload has not been run. Resent writes and the opening of streams pass no gate, which matters when a site returns.
 - The gateway still has three estimates of the common delay (`lag.rs`, `silences.rs`, `lateness.rs`), and the funnel could replace the state in `scheduler/overload.rs`. We deleted none of them.

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{
-    BLOCK_BYTES, Block, BlockSet, Checksum, Content, Layers, ObjectKey, Padding, Time, Version,
+    BLOCK_BYTES, Block, BlockSet, Checksum, Content, Extent, Layers, ObjectKey, Padding, Time,
+    Version,
 };
 use holdfast_map::{Claim, GatewayId, LaneId, Permit};
 use holdfast_wire::peer::{Fence, Holder};
@@ -26,6 +27,7 @@ use crate::copy::member::Damage;
 /// For one gateway in one group: of its reads of sealed layers, and of all its reads that are in the
 /// store. A window alone would not do, since a gateway can open more lanes, or a stream anew.
 const GATEWAYS_BLOCKS: u32 = 8 * WINDOW_BLOCKS;
+const MOST_ABANDONED: usize = 256;
 
 pub struct GuestRead {
     lane: LaneId,
@@ -156,6 +158,8 @@ pub struct Reads {
     in_store: BTreeMap<u64, (GuestRead, Time)>,
     blocks_in_store: BTreeMap<GatewayId, u32>,
     for_repair: Vec<Damaged>,
+    /// Reads whose streams ended while they waited for a repair: what was tried for each, and until when that counts.
+    abandoned: Vec<(Extent, BlockSet, Time)>,
     /// The window that each lane's reads of sealed layers share.
     sealed_blocks: BTreeMap<LaneId, u32>,
 }
@@ -303,6 +307,9 @@ impl Reads {
             let unreadable =
                 objects.iter().fold(unreadable, |all, &it| all.union(damage.unreadable(it)));
             read.met_a_failed_read = !lost.intersection(unreadable).is_empty();
+            if !objects.iter().any(|&it| damage.is_repairing(it)) {
+                read.tried = read.tried.union(self.take_abandoned(cx.now(), read.read.extent));
+            }
             let hopeful =
                 objects.iter().fold(lost, |rest, &it| rest.without(damage.beyond_repair(it)));
             if !hopeful.union(lost.without(read.tried)).is_empty() {
@@ -312,6 +319,23 @@ impl Reads {
             }
         }
         self.deliver(cx, judges, &read, blocks, damage);
+    }
+
+    /// A repair can outlast a gateway's patience. If each repeat of the read began another, none would be answered.
+    fn take_abandoned(&mut self, now: Time, extent: Extent) -> BlockSet {
+        let found = self.abandoned.iter().position(|it| it.0 == extent && now < it.2);
+        found.map_or(BlockSet::EMPTY, |index| self.abandoned.remove(index).1)
+    }
+
+    fn abandon(&mut self, cx: &Context, read: &GuestRead) {
+        self.abandoned.retain(|it| cx.now() < it.2);
+        if self.abandoned.len() < MOST_ABANDONED {
+            self.abandoned.push((
+                read.read.extent,
+                read.tried,
+                cx.now() + cx.timing().patience() * 4,
+            ));
+        }
     }
 
     fn deliver(
@@ -409,6 +433,8 @@ impl Reads {
                 self.deliver(cx, judges, &damaged.read, damaged.blocks, damage);
             } else if damaged.objects.iter().any(|&object| damage.is_repairing(object)) {
                 self.for_repair.push(damaged);
+            } else if self.window(judges.streams, &damaged.read).is_none() {
+                self.abandon(cx, &damaged.read);
             } else {
                 self.waiting.push(damaged.read);
             }

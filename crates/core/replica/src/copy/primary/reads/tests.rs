@@ -124,3 +124,23 @@ fn a_read_that_a_delete_overtakes_returns_no_zeros() {
     rig.repair_fetches(Block::ABSENT);
     assert_eq!(rig.answer(), Some(Err(Closure::Deleted)));
 }
+
+/// The gateway has given up its stream by the time that the repair fails.
+#[test]
+fn a_repeated_read_does_not_begin_again_the_repair_that_it_waited_for() {
+    let lost = Block { version: EPOCH.at(3), content: Content::Lost };
+    for (pauses, is_answered) in [(0, true), (4, false)] {
+        let mut rig = Rig::reading();
+        let (repeat, _) = rig.reads.in_store.values().next().unwrap();
+        let first =
+            GuestRead::new(repeat.lane, repeat.stream, Right::OpenStream, repeat.read.clone());
+        let read = GuestRead { tried: first.blocks(), ..first };
+        rig.reads.for_repair.push(Damaged { read, blocks: vec![lost.clone()], objects: vec![TOP] });
+        rig.damage.conclude(TOP, BlockSet::ALL, BlockSet::ALL, &[], &[]);
+        rig.with(|reads, cx, judges, damage| reads.advance(cx, judges, damage));
+        rig.it.pass(rig.it.shared.timing.patience() * pauses);
+        rig.store_finds(lost.clone());
+        assert_eq!(rig.answer(), is_answered.then(|| Ok(vec![lost.clone()])));
+        assert_eq!(rig.damage.is_repairing(TOP), !is_answered);
+    }
+}

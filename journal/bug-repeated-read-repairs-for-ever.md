@@ -1,0 +1,13 @@
+# A read of a lost block was never answered
+
+Found by seed 120 of the simulator's `disaster`, once a lane's requests shared [one funnel](congestion-is-not-failure.md). Two of a group's drives were dead, and the third had bad sectors.
+
+**The cause.** A read that meets a lost block waits for one attempt at a repair, and then gets its error. With drives that are gone or fail their reads, that attempt outlasted the gateway's patience, and the gateway opened a new stream.
+A repeat that is sent at once joins the same attempt. But here two volumes' reads took turns, so each repeat came just after its attempt had ended, and began another. Both guests waited for ever.
+
+**The fix.** For a few seconds the primary remembers what was tried for a read whose stream has ended. The next read of that extent counts it as tried, unless another repair is under way.
+We did not try making the gateway more patient, since that would slow real failovers.
+
+**The test** is `a_repeated_read_does_not_begin_again_the_repair_that_it_waited_for`, with the planted bug `repeated-read-repairs-for-ever`.
+
+**The cost.** A different read of the same extent can get its error from an attempt that ended a few seconds before. Reads of sealed layers have no stream, and are not remembered.

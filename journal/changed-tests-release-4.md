@@ -1,7 +1,7 @@
 # A second reading of the tests that release 4 changed
 
 A separate model run, which wrote none of these changes, read the difference from release 3. It also compared the body of every Rust test by its name, so that moved files hid nothing.
-It judged by reading, and ran none of the planted bugs. The checker, the simulator's excuses and remains, and nextest's configuration are unchanged.
+It judged by reading, and ran none of the planted bugs. The checker and the simulator's excuses and remains are unchanged. In nextest's configuration, only the order of the tests has changed.
 
 ## Weaker
 

@@ -18,6 +18,15 @@ Those commands are now in `holdfast-lab`.
 - [Why one failover in eleven was late](late-failovers.md)
 - [One frame for each barrier](one-frame-for-each-barrier.md)
 - [Shadows: one flush for a commit](shadows.md)
+- [A manager's work follows what has changed](a-managers-work.md)
+- [A second reading of the tests that release 4 changed](changed-tests-release-4.md)
+- [Changing members while a group goes on writing](changing-members-in-an-epoch.md)
+- [Congestion is not failure](congestion-is-not-failure.md)
+- [Nobody is judged in an overload](judging-in-an-overload.md)
+- [Moving a volume while it is in use](moving-a-volume.md)
+- [Pools of drives](pools.md)
+- [Syncing beside a merge](syncing-beside-a-merge.md)
+- [A core for the commit path](the-commit-core.md)
 
 ## One drive
 
@@ -292,9 +301,11 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A drive that hung while its group peered was waited for 450 ms](bug-drive-hangs-while-its-group-peers.md)
 - [A drive that was busy was never opened](bug-drive-that-was-busy-is-never-opened.md)
 - [A drive without free rows kept nothing beneath its unsaved writes](bug-drive-without-free-rows.md)
+- [A move left a group without a witness](bug-drop-in-a-move-seeks-no-witness.md)
 - [SIGHUP ended a gateway that was still starting](bug-early-sighup-ends-a-gateway.md)
 - [Another etcd could get round a rebuild's embargo](bug-embargo-is-evaded.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
+- [An emulated guest misses an interrupt](bug-emulated-guest-misses-an-interrupt.md)
 - [A survivor on full drives served without its delta, and took its group with it](bug-epoch-serves-without-a-delta.md)
 - [One erratic drive held up reads](bug-erratic-drive-holds-up-reads.md)
 - [A copy ignored its routes, and nothing said so](bug-estranged-copy-goes-unnamed.md)
@@ -402,6 +413,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An old image blocked its own succession](bug-late-survivor-old-image-blocks-succession.md)
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
 - [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
+- [A lengthened drive did not open on a full file system](bug-lengthened-drive-does-not-open.md)
 - [A drive that was let go while dark erased the last good copy of a block](bug-let-go-drive-erases-the-last-copy.md)
 - [Under libvirt, a guest got errors on the host that its volume had last left](bug-libvirt-start-on-last-host.md)
 - [A visitor's reads ignored the volume's limit, and the owner's guest paid](bug-limit-at-visitor.md)
@@ -437,6 +449,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A disk that moved in from another back end got another serial](bug-moved-disk-gets-another-serial.md)
 - [Moving the retained writes on leaving release 1 failed every guest](bug-moved-retain-dir-fails-every-guest.md)
 - [Writes were saved in one rack after servers had moved](bug-moved-servers-save-writes-in-one-rack.md)
+- [A repeated request made a second clone](bug-moved-source-is-cloned-twice.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A name was taken for another than the one that was meant](bug-names-pass-for-others.md)
 - [One new backup locked release 2 out](bug-new-backups-lock-release-2-out.md)
@@ -523,6 +536,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A repeated backup turned a lost block into zeros](bug-repeated-backup-zeroes-a-lost-block.md)
 - [A flush succeeded on the word that had answered the last one](bug-repeated-flush-reuses-word.md)
 - [A repeated forced attach deposed the guest that it had kept](bug-repeated-forced-attach-deposes-its-own-guest.md)
+- [A read of a lost block was never answered](bug-repeated-read-repairs-for-ever.md)
 - [A repeated transaction landed in two etcds](bug-repeated-transaction-lands-in-two-etcds.md)
 - [A replaced drive regained its vote](bug-replaced-drive-regains-its-vote.md)
 - [A resend that had no room held back its volume's trims](bug-resend-holds-back-trims.md)
@@ -563,6 +577,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Seals doubled the wait for a hung drive](bug-seals-double-the-wait-for-a-hung-drive.md)
 - [A second guest shared the disk, over TCP or beside a container](bug-second-guest-over-tcp.md)
 - [A second retype left a copy of the volume behind](bug-second-migration-leaves-the-data-behind.md)
+- [A second start took an old cut for damage](bug-second-start-takes-a-cut-for-damage.md)
 - [After a reload, a second guest over TCP passed for an idle first one](bug-second-tcp-guest-after-a-reload.md)
 - [Secrets were written in place](bug-secrets-are-written-in-place.md)
 - [A device with large sectors was taken](bug-sectors-larger-than-a-block.md)

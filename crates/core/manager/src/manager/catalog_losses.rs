@@ -68,6 +68,9 @@ impl Manager {
         if self.map.intents.contains_key(&subject) {
             return;
         }
+        if self.saves.owed.get(&subject).is_some_and(|&(_, revision)| revision < version) {
+            self.saves.owed.remove(&subject);
+        }
         for loss in self.catalog_losses.0.values_mut().filter(|it| it.revision < version) {
             loss.unsaved.remove(&subject);
         }

@@ -42,6 +42,9 @@ pub struct Saves {
     scans: usize,
     /// Records to save again, because a group that had them may have lost them.
     pub to_refresh: BTreeSet<Key>,
+    /// Those that went with an accepted loss, and the map's revision then. A swap can fail, so each is planned
+    /// again until a later version has been saved.
+    pub owed: BTreeMap<Subject, (Key, Revision)>,
 }
 
 struct Save {
@@ -270,7 +273,18 @@ impl Manager {
         }
     }
 
+    pub(super) fn owe_the_records_of(&mut self, group: GroupId) {
+        let (keys, revision) = (self.map.saved_in(group).into_iter(), self.map.revision);
+        self.saves.owed.extend(keys.filter_map(|key| Some((key.subject()?, (key, revision)))));
+    }
+
     pub(super) fn plan_refreshes(&mut self) -> Vec<Edit> {
+        let Saves { to_refresh, owed, .. } = &mut self.saves;
+        if to_refresh.is_empty() {
+            owed.retain(|it, (key, _)| self.map.has(*key) || self.map.intents.contains_key(it));
+            let is_idle = |it: &(&Subject, _)| !self.map.intents.contains_key(it.0);
+            to_refresh.extend(owed.iter().filter(is_idle).map(|(_, &(key, _))| key));
+        }
         let keys = std::iter::from_fn(|| self.saves.to_refresh.pop_first()).take(REFRESHES_AT_ONCE);
         keys.filter_map(|key| self.map.save_again(key)).collect()
     }

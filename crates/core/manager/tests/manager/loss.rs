@@ -304,6 +304,34 @@ fn a_revocation_is_saved_again_after_a_loss_although_the_cluster_has_grown_since
     }
 }
 
+#[test]
+fn a_volume_is_saved_again_after_a_loss_although_its_record_changes_meanwhile() {
+    use holdfast_manager::etcd::{Change, Swap};
+
+    let mut world = World::healthy(3, 3, 1);
+    let subject = Subject::Volume(world.volume(0, create("db", 1 << 30, 1)).id);
+    world.run(2);
+    world.catalogs.entries.retain(|key, _| key.1 != subject);
+    world.managers.iter_mut().for_each(|it| it.held_edits = Some(Vec::new()));
+    for mut group in world.groups() {
+        group.config += 1;
+        group.history_from = group.config;
+        world.put_group(&group);
+    }
+    world.run(1);
+    let mut entries = world.etcd.entries.iter();
+    let (key, entry) = entries.find(|it| it.0.starts_with("holdfast/volumes/")).unwrap();
+    let writes = vec![Change { key: key.clone(), value: Some(entry.value.clone()) }];
+    world.etcd.transact(&[Swap { guards: Vec::new(), writes }]);
+    (0..world.managers.len()).for_each(|it| world.release_edits(it));
+    world.run(5);
+    assert!(world.catalogs.entries.keys().any(|key| key.1 == subject));
+
+    let revision = world.etcd.revision();
+    world.run(5);
+    assert_eq!(world.etcd.revision(), revision, "it is saved for ever");
+}
+
 /// Its witness may be about to bring an old copy up to date.
 #[test]
 fn a_lone_survivor_is_not_given_up_while_its_witness_reports_no_stall() {

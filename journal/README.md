@@ -27,6 +27,7 @@ Those commands are now in `holdfast-lab`.
 - [Pools of drives](pools.md)
 - [Syncing beside a merge](syncing-beside-a-merge.md)
 - [A core for the commit path](the-commit-core.md)
+- [Two queues for the full test](two-queues-for-the-tests.md)
 
 ## One drive
 
@@ -517,6 +518,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A rebuild undid commands that succeeded meanwhile under another etcd](bug-rebuild-undoes-the-other-etcds-commands.md)
 - [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
 - [Rebuilds were given more room than a drive had](bug-rebuilds-are-given-the-same-room.md)
+- [Volumes vanished in a rebuild of the map after an accepted loss](bug-records-are-not-saved-again-after-a-loss.md)
 - [A survivor's recruit was never counted](bug-recruit-waits-for-the-dead.md)
 - [A client that redialled repeated its write over another's](bug-redial-repeats-a-write.md)
 - [A refused extension raised the volume's limits](bug-refused-extension-raises-the-limits.md)

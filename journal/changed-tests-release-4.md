@@ -31,7 +31,7 @@ No other test or planted bug is gone.
 | Change | How |
 |---|---|
 | `a_copy_rolls_forward_only_from_a_second…` | It expects the wait for the missing drive, and then the old stall. |
-| `a_projects_restore_takes_no_volume_back_to_a_former_set` | It expected success with a volume left out, and now a failure. The reader made this change, so it has had no second reading. |
+| `a_projects_restore_takes_no_volume_back_to_a_former_set` | It expected success with a volume left out, and now a failure. The reader made this change, and another model run found it stricter. |
 | Cinder's `test_a_volume_does_not_move_away…` | It has real snapshots of the driver and of a backup, and two more cases. |
 | `a_flush_waits_once_idle_drives_have_hung…`, `the_longest_owner_fits…`, `a_guest_that_hangs_can_be_asked_why` | Each demands one thing more. |
 | `releases::` | It also repeats calls with old tokens, and one of its tests finishes the upgrade before the last cut. |

@@ -107,3 +107,6 @@ By reading, these still depend on the machine's speed, though none failed: `a_si
 
 `garbled_data_is_noticed_on_every_hop` demanded 20 garbled messages on each hop in 60 seeds, and the hop to the gateway gets about 26. So about one new deal of the seeds in ten failed it, with no promise broken.
 Release 3 gives 28, 19 and 29 in seeds 0..60, 60..120 and 120..180, and the build that failed 18, 25 and 38. The test now runs all 180, and demands 40.
+
+The planted bug `hiccups-prolong-a-probation` was caught by luck too. A new deal of `a_probation_ends_among_erratic_drives` passed with it, so it now names the directed test of its rule, `a_drives_hiccup_is_one_late_write…`.
+The seeds still run without it.

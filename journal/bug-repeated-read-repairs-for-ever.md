@@ -11,3 +11,4 @@ We did not try making the gateway more patient, since that would slow real failo
 **The test** is `a_repeated_read_does_not_begin_again_the_repair_that_it_waited_for`, with the planted bug `repeated-read-repairs-for-ever`.
 
 **The cost.** A different read of the same extent can get its error from an attempt that ended a few seconds before. Reads of sealed layers have no stream, and are not remembered.
+A second model run read the fix, and found no wrong data. It adds that the read for an unaligned write inherits an attempt too, and that read errors which pass within those seconds can then reach the guest.

@@ -55,3 +55,10 @@ No other test or planted bug is gone.
 | The rest of the simulator's `seeds.rs` | Only the number of threads differs. |
 | `bench-overload` | Its loads start at set times. Its limits are the same. |
 | The other planted bugs whose text changed | Each makes the same mistake in the moved code. `stream-deletes-a-users-snapshot` names a new test. |
+
+## Read by another model run
+
+| Change | Verdict |
+|---|---|
+| `hiccups-prolong-a-probation` names a directed test | As strict for that bug. No planted bug now shows that `a_probation_ends_among_erratic_drives` can fail. |
+| Golden `check_order` asks only the likest of two types with one name to be in order | **Weaker** where they tie. The wire's two `Data`, and its two `Write`, excuse each other, and only their values' bytes guard them. No stored types tie today. Each frozen line should have to match a different type. |

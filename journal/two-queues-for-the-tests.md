@@ -10,7 +10,7 @@ No test, seed or limit changed for this. The planted bugs, the benchmarks and th
 |---|---|
 | nextest for the cluster tests, and a second queue for the other real processes | The two need a fixed split of the cores, which drifts as tests are added. Not built. |
 | Only the planted bugs that a change touches | [Other changes have hidden bugs](changed-tests.md). |
-| Fewer seeds | They find real bugs: three of the four failures below came from the simulator. |
+| Fewer seeds | They find real bugs: the third run below found two. |
 
 ## Runs
 
@@ -19,8 +19,9 @@ No test, seed or limit changed for this. The planted bugs, the benchmarks and th
 | da0a3ec7 | Eight builds and their tests, at a load of 400 | 13 min; stopped after 20 | A program that was no longer built, a planted bug that needed release 2, and a migration that hung by [its test's fault](chance-failures.md) |
 | b5bb06cd | The same | 3 min | A planted bug did not compile. |
 | adb773aa | A fifth of the cores went to other work | 2 min; 21 min | A planted bug named the wrong test. [Slow drives passed for an overload](judging-in-an-overload.md). [A read was never answered](bug-repeated-read-repairs-for-ever.md). [A count was met only by luck](chance-failures.md#a-demand-that-was-met-by-luck). |
+| fd65694d | Almost nothing | 2.5 min; 17 min | A planted bug that only some deals of the seeds catch. The run before had hidden that, since its test failed there with no bug. |
 
-At that load, one of about 1,500 jobs on real processes failed by chance.
+In all those runs, one of about 2,300 jobs on real processes failed by chance.
 
 ## What we got wrong
 
@@ -31,5 +32,6 @@ At that load, one of about 1,500 jobs on real processes failed by chance.
 
 ## What is left
 
+**The aim was 15 minutes once built, and it takes 17.** The real processes need 15.5 minutes of their sixteen places, and the computing ends a minute later.
 Several planted bugs on clusters are caught by a timeout of 180 s, and a few in the simulator only after hundreds of seeds. Directed tests would shorten both.
 The benchmarks start together, and then hold about 50 GB of shared memory on 32 cores.

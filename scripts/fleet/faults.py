@@ -62,7 +62,7 @@ class Faults:
         self.cuts.append(json.loads(outcome.stdout))
 
     def of_server(self, server: int) -> None:
-        machine, rack = self.machine, server % self.machine.plan.racks
+        machine, rack = self.machine, self.machine.plan.rack_of(server)
         if server == LIMPER:
             self.wait_for(LIMP)
             while time.time() < self.at + LIMP_ENDS:

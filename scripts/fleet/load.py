@@ -11,46 +11,56 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from . import faults
+from . import faults, usage
 from .machine import BARE_PORTS, Machine, each, sleep_until
+from .plan import MANAGERS
 
 WARMUP_SECONDS = 2
 # A volume counts as not served once a request has waited this long.
 STALLED_SECONDS = 1
+# Of each gateway's volumes, so many are asked what their slowest commits waited for.
+ASKED_VOLUMES = 2
+
+
+def heading(machine: Machine) -> dict[str, Any]:
+    return {"index": machine.index, "machines": len(machine.plan.hosts), "is_manager": machine.index < MANAGERS}
 
 
 def bare(machine: Machine, at: float, seconds: int, rate: float) -> dict[str, Any]:
-    """One process stands for each server."""
+    """One process stands for each server, and speaks to those of its pool."""
     plan = machine.plan
-    seats = map(plan.seat, range(plan.servers))
-    addresses = [f"{socket.gethostbyname(host)}:{BARE_PORTS + before}" for host, before in seats]
 
     def run(server: int) -> Any:
-        words = [machine.program.with_name("bare_commits"), server, int(at), seconds, round(rate / plan.servers),
-                 *addresses]
+        pool = plan.pool_with(server)
+        addresses = [f"{socket.gethostbyname(host)}:{BARE_PORTS + before}" for host, before in map(plan.seat, pool)]
+        words = [machine.program.with_name("bare_commits"), pool.index(server), int(at), seconds,
+                 round(rate / plan.servers), *addresses]
         return json.loads(subprocess.check_output([str(it) for it in words], timeout=at + seconds + 30 - time.time()))
 
-    return {"index": machine.index, "machines": len(plan.hosts), "bare": each(run, machine.servers), "errors": []}
+    jobs = [partial(usage.rates, at, seconds), *(partial(run, it) for it in machine.servers)]
+    rates, *runs = each(lambda job: job(), jobs)
+    return {**heading(machine), "bare": runs, "usage": rates, "errors": []}
 
 
 class Load:
     def __init__(self, machine: Machine, at: float, seconds: int) -> None:
         self.machine, self.at, self.seconds = machine, at, seconds
         self.errors: list[str] = []
-        self.reports: dict[str, list[Any]] = {"bench": [], "verify": [], "stalled": []}
+        self.reports: dict[str, list[Any]] = {it: [] for it in ("bench", "verify", "stalled", "commits", "slowest")}
+        self.usage: dict[str, float] = {}
 
     def run(self, rate: float, options: list[str], staged: faults.Faults | None) -> dict[str, Any]:
         machine = self.machine
         logs = {it: it.stat().st_size for it in machine.dir.glob("*.log")}
-        jobs: list[Callable[[], None]] = staged.jobs() if staged else []
+        jobs: list[Callable[[], None]] = [self.measure, *(staged.jobs() if staged else [])]
         for gateway in machine.gateways:
             jobs += [partial(self.bench, gateway, rate, options), partial(self.verify, gateway, bool(staged)),
-                     partial(self.count_stalled, gateway)]
+                     partial(self.watch, gateway)]
         each(self.attempt, jobs, max(1, len(jobs)))
         logged = b"".join(it.read_bytes()[start:] for it, start in logs.items()).decode(errors="replace")
         self.errors += re.findall(r".*panicked.*\n.*", logged)
         self.errors += [f"{name} is not running" for name in machine.names() if not machine.pid_of(name)]
-        return {"index": machine.index, "machines": len(machine.plan.hosts), "servers": machine.plan.servers,
+        return {**heading(machine), "servers": machine.plan.servers, "usage": self.usage,
                 "at": self.at, "errors": self.errors, "is_staged": bool(staged), **self.reports,
                 "cuts": staged.cuts if staged else [], "operator": staged.operator if staged else {},
                 "proposals": collections.Counter(re.findall(r"why=(\w+)", logged))}
@@ -60,6 +70,9 @@ class Load:
             job()
         except (OSError, RuntimeError, KeyError, ValueError) as error:
             self.errors.append(repr(error))
+
+    def measure(self) -> None:
+        self.usage = usage.rates(self.at, self.seconds)
 
     def bench(self, gateway: int, rate: float, options: list[str]) -> None:
         machine, volumes = self.machine, self.machine.plan.volumes_of(gateway)
@@ -89,12 +102,24 @@ class Load:
         if process.returncode:
             raise RuntimeError(f"verify on g{gateway}: {complaint[-500:]}")
 
-    def count_stalled(self, gateway: int) -> None:
-        """For each second, by the gateway's metrics, which can be two seconds old."""
-        opener, counts = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
+    def watch(self, gateway: int) -> None:
+        """Counts for each second by the gateway's metrics, which can be two seconds old, and outlast a failed load."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        stalled: list[int] = []
+        commits: list[float] = []
+        self.reports["stalled"].append(stalled)
+        self.reports["commits"].append(commits)
         for second in range(self.seconds):
             sleep_until(self.at + second)
-            with opener.open(f"http://{self.machine.metrics_address(gateway)}/metrics", timeout=10) as page:
-                stalls = re.findall(rb"^holdfast_volume_stalled_seconds\{.*\} (\S+)", page.read(), re.MULTILINE)
-            counts.append(sum(float(it) >= STALLED_SECONDS for it in stalls))
-        self.reports["stalled"].append(counts)
+            with opener.open(f"http://{self.machine.metrics_address(gateway)}/metrics", timeout=10) as response:
+                page = response.read().decode()
+            stalled.append(sum(it >= STALLED_SECONDS for it in readings(page, "stalled_seconds")))
+            commits.append(sum(readings(page, "commits_total")))
+        sleep_until(self.at + self.seconds)
+        for number in range(min(ASKED_VOLUMES, self.machine.plan.volumes_of(gateway))):
+            listed = json.loads(self.machine.ask("volume", "slow", f"g{gateway}-{number}", "--json").stdout or "[]")
+            self.reports["slowest"] += [it for it in listed if time.time() - it["seconds_ago"] >= self.at]
+
+
+def readings(page: str, metric: str) -> list[float]:
+    return [float(it) for it in re.findall(rf"^holdfast_volume_{metric}\{{.*\}} (\S+)", page, re.MULTILINE)]

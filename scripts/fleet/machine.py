@@ -135,7 +135,7 @@ class Machine:
         plan = self.plan
         host, before = plan.seat(server)
         self.start(f"s{server}", self.holdfast(
-            "server", "--name", f"s{server}", "--rack", f"rack{server % plan.racks}",
+            "server", "--name", f"s{server}", "--rack", f"rack{plan.rack_of(server)}",
             "--listen", f"{socket.gethostbyname(host)}:{SERVER_PORTS + before * plan.shards}",
             "--drive-kind=sim", "--sim-latency", plan.flush, "--shards", plan.shards, "--poll", plan.poll,
             *(f"--drive={drive}" for drive in self.drives(server))))

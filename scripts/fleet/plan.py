@@ -14,6 +14,7 @@ class Plan:
     hosts: list[str]
     servers: int = 300
     racks: int = 15
+    pools: int = 1
     drives: int = 12
     drive_mib: int = 384
     shards: int = 1
@@ -37,6 +38,13 @@ class Plan:
         """The host of a server or gateway, and how many of its kind come before it there."""
         before, machine = divmod(number, len(self.hosts) - MANAGERS)
         return self.hosts[MANAGERS + machine], before
+
+    def pool_with(self, server: int) -> range:
+        """A gateway uses the pool of the server with its number."""
+        return range(server % self.pools, self.servers, self.pools)
+
+    def rack_of(self, server: int) -> int:
+        return server // self.pools % self.racks
 
     def volumes_of(self, gateway: int) -> int:
         return len(range(gateway, self.volumes, self.gateways))

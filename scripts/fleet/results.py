@@ -37,7 +37,10 @@ def merge(records: list[Record]) -> Record:
     errors += [f"machine {it} left no record" for it in sorted(missing)]
     if "bare" in records[0]:
         return {"errors": errors, **of_bare([run for it in records for run in it["bare"]])}
-    return {"errors": errors, **(of_holdfast(records) if any(it["bench"] for it in records) else {})}
+    counts = [row for it in records for row in it["commits"] if len(row) > 1]
+    return {"errors": errors, "proposals": total(it["proposals"] for it in records),
+            "gateways_commits_s": round(sum((it[-1] - it[0]) / (len(it) - 1) for it in counts)),
+            **(of_holdfast(records) if any(it["bench"] for it in records) else {})}
 
 
 def of_bare(runs: list[Record]) -> Record:
@@ -74,7 +77,6 @@ def of_holdfast(records: list[Record]) -> Record:
         "clean_flushes": sum(it["clean_flush"]["count"] for it in benches),
         "reads": sum(it["read"]["count"] for it in benches),
         "read_back_bytes": sum(it["read_back_bytes"] for it in benches),
-        "proposals": total(it["proposals"] for it in records),
         "verified": {"volumes": len(verdicts), **total(it["counts"] for it in verdicts),
                      "violations": [sum(it) for it in zip(*(it["violations"] for it in verdicts))]},
     }

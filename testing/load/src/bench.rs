@@ -26,6 +26,7 @@ const SMALLEST_SPAN: u64 = 4 * MIB;
 const SURVEYED_BYTES: u64 = 1 << 30;
 /// Low enough that a thread is mostly idle, and so punctual.
 const COMMITS_S_PER_THREAD: f64 = 10_000.0;
+const OPENED_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -59,6 +60,8 @@ pub struct Bench {
     uris: Vec<Uri>,
     frontend: Frontend,
     ledgers: Vec<Ledger>,
+    opening: Duration,
+    start: Option<SystemTime>,
 }
 
 /// One thread's volumes and what it measured.
@@ -74,8 +77,15 @@ impl Bench {
         }
         setup.watched.iter().try_for_each(|process| process_seconds(process.pid).map(drop))?;
         let open = |uri| inspect(uri, &setup).map_err(|problem| problem.on(uri));
-        let ledgers = uris.iter().map(open).collect::<Result<_, _>>()?;
-        Ok(Self { setup, uris, frontend: Frontend::Nbd, ledgers })
+        let began = Instant::now();
+        let ledgers = several_at_once(&uris, open)?;
+        let opening = began.elapsed();
+        Ok(Self { setup, uris, frontend: Frontend::Nbd, ledgers, opening, start: None })
+    }
+
+    /// The next timed run connects at once, and then waits for this moment.
+    pub fn start_at(&mut self, moment: SystemTime) {
+        self.start = Some(moment);
     }
 
     /// For the timed runs from now on. Filling and reading back always go by NBD.
@@ -122,6 +132,8 @@ impl Bench {
             .map(|(index, (ledger, share))| (Guest::new(index, ledger, workload, share), share));
         let mut crews =
             assign(&self.uris, self.frontend, guests, threads, || Tally::new(workload))?;
+        let early = self.start.take().and_then(|at| at.duration_since(SystemTime::now()).ok());
+        thread::sleep(early.unwrap_or_default());
 
         let window = workload.window();
         let phase = &self.setup.start_phase();
@@ -143,6 +155,7 @@ impl Bench {
         Ok(Report {
             shape: workload.shape,
             threads,
+            opened_s: self.opening.as_secs_f64(),
             duration_s: seconds,
             start_unix_s: start
                 .duration_since(SystemTime::UNIX_EPOCH)
@@ -172,6 +185,18 @@ impl Bench {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         self.setup.threads.unwrap_or(useful.min(cores / 4)).clamp(1, self.uris.len())
     }
+}
+
+/// Each client may wait for a round of the managers, as guests that boot together do.
+fn several_at_once<'a, T: Send>(
+    uris: &'a [Uri],
+    open: impl Fn(&'a Uri) -> Result<T, Error> + Sync,
+) -> Result<Vec<T>, Error> {
+    thread::scope(|scope| {
+        let in_turn = |part: &'a [Uri]| scope.spawn(|| part.iter().map(&open).collect::<Vec<_>>());
+        let parts: Vec<_> = uris.chunks(uris.len().div_ceil(OPENED_AT_ONCE)).map(in_turn).collect();
+        parts.into_iter().flat_map(|part| part.join().expect("opening never panics")).collect()
+    })
 }
 
 fn inspect(uri: &Uri, setup: &Setup) -> Result<Ledger, Problem> {
@@ -219,7 +244,7 @@ fn close_volume(Lane { link, traffic }: Lane<Guest>) -> VolumeReport {
 }
 
 /// Connects each volume, and gives it to the thread that has the least load so far.
-fn assign<T: Traffic>(
+fn assign<T: Traffic<Tag: Send>>(
     uris: &[Uri],
     frontend: Frontend,
     sources: impl Iterator<Item = (T, f64)>,
@@ -227,8 +252,8 @@ fn assign<T: Traffic>(
     new_tally: impl Fn() -> T::Tally,
 ) -> Result<Vec<Crew<T>>, Error> {
     let mut crews: Vec<_> = (0..threads).map(|_| (0.0, (Vec::new(), new_tally()))).collect();
-    for (uri, (traffic, share)) in uris.iter().zip(sources) {
-        let link = Link::connect(uri, frontend).map_err(|problem| problem.on(uri))?;
+    let connect = |uri| Link::connect(uri, frontend).map_err(|problem| problem.on(uri));
+    for (link, (traffic, share)) in several_at_once(uris, connect)?.into_iter().zip(sources) {
         let idlest = crews.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0));
         let (load, (lanes, _)) = idlest.expect("there is a thread");
         *load += share;

@@ -12,6 +12,8 @@ use crate::Shape;
 pub struct Report {
     pub shape: Shape,
     pub threads: usize,
+    /// How long it took to open a first client of every volume.
+    pub opened_s: f64,
     pub duration_s: f64,
     /// When the measured part began, to line the series up with faults.
     pub start_unix_s: f64,

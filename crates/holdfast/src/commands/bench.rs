@@ -188,8 +188,8 @@ fn measure(args: &Args, uris: Vec<Uri>, span: u64) -> anyhow::Result<()> {
     if !args.no_fill {
         bench.fill(progress("filling", bench.span()))?;
     }
-    if let Some(wait) = args.start_at.and_then(|at| at.duration_since(SystemTime::now()).ok()) {
-        std::thread::sleep(wait);
+    if let Some(moment) = args.start_at {
+        bench.start_at(moment);
     }
     let mut trials = Vec::new();
     let report = match args.max_p99 {

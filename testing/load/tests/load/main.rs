@@ -5,7 +5,7 @@
 mod server;
 
 use std::collections::HashSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use holdfast_load::{Bench, Bound, Error, Problem, Setup, Shape, Workload};
 use server::{Fault, SIZE, Server};
@@ -84,6 +84,16 @@ fn a_commit_is_one_write_and_one_flush() {
     assert_eq!(disk.writes.len() as u64, commits);
     assert_eq!(disk.flushes as u64, commits + report.clean_flush.count);
     assert!(report.read.count > 0, "reads find the written pages of a volume that was not filled");
+}
+
+#[test]
+fn clients_are_open_before_a_common_start() {
+    let servers = [(); 3].map(|()| Server::start(Fault::None));
+    let (mut bench, start) = (open(&servers), SystemTime::now() + 20 * SECOND);
+    bench.start_at(start);
+    let report = bench.run(&workload(Shape::Uniform)).unwrap();
+    assert!(SystemTime::UNIX_EPOCH + Duration::from_secs_f64(report.start_unix_s) >= start);
+    assert!(servers.iter().all(|server| server.disk().last_connected.unwrap() < start));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use holdfast_nbd::client::Uri;
@@ -33,6 +33,7 @@ pub struct Disk {
     /// The offset and length of every write so far.
     pub writes: Vec<(u64, usize)>,
     pub flushes: usize,
+    pub last_connected: Option<SystemTime>,
     away_until: Option<Instant>,
 }
 
@@ -67,6 +68,7 @@ impl Server {
 }
 
 fn converse(mut socket: UnixStream, disk: &Mutex<Disk>) -> Option<()> {
+    disk.lock().unwrap().last_connected = Some(SystemTime::now());
     let (mut session, export) = (Session::new(Limits::default()), Export::new("", SIZE));
     while !session.is_finished() {
         while let Some(event) = session.poll(&export).unwrap() {

@@ -1,0 +1,20 @@
+# What only many machines can say about release 4
+
+Each question was written down before its machines were borrowed. [The answers](where-the-time-goes.md) are tables.
+
+## On 24 machines
+
+One machine's overload passes through one queue that we shape ourselves. Real machines run out of packets and cores instead, and are unequal.
+
+1. Does the fleet stay whole when it is offered more than those machines carry?
+2. At 2,000 commits a second for each server, how far are p50 and p99 from the bare program's? Release 3 had 7.8 and 11 times.
+3. How much does it carry beside the bare program? Release 3 had 0.44.
+4. Do several small pools at once carry as much for each machine as one did alone?
+
+## On 150 machines, with 300 servers
+
+Only if the first answer is yes.
+
+1. Offered 2 million commits a second, does one pool stay whole, and carry the bare program's most?
+2. How busy are the managers, and how long do 40,000 volumes take to create, attach and open?
+3. Does the bare program carry 2 million when the same machines are laid out as pools?

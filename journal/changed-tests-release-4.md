@@ -61,4 +61,4 @@ No other test or planted bug is gone.
 | Change | Verdict |
 |---|---|
 | `hiccups-prolong-a-probation` names a directed test | As strict for that bug. No planted bug now shows that `a_probation_ends_among_erratic_drives` can fail. |
-| Golden `check_order` asks only the likest of two types with one name to be in order | **Weaker** where they tie. The wire's two `Data`, and its two `Write`, excuse each other, and only their values' bytes guard them. No stored types tie today. Each frozen line should have to match a different type. |
+| Golden `check_order` asks only the likest of two types with one name to be in order | **Weaker** where they tie. The wire's two `Data`, and its two `Write`, excuse each other, and only their values' bytes guard them. No stored types tie today. Mended since: each frozen line must match a different type. |

@@ -3,6 +3,7 @@
 //! Invariant: a file is gzipped text. Its lines name the fields and variants of every type within the
 //! value, and then give values in hex, among which each of those variants occurs.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -31,10 +32,14 @@ const ADVICE: &str = "What a frozen release stored must open for ever. Wrap a ne
 pub fn values<T: Serialize + DeserializeOwned>(name: &str) {
     for (release, text) in frozen(name, freeze::<T>) {
         let today = BTreeSet::from_iter(candidates::<T>(release).flat_map(|(_, met)| met));
-        for line in text.lines() {
+        let mut unclaimed = BTreeSet::from_iter(today.iter().map(|it| (it.kind(), it.name, it.parts)));
+        // The longest choose first, or a type could claim a namesake that has all its parts and more.
+        let mut lines = Vec::from_iter(text.lines());
+        lines.sort_by_key(|line| Reverse(line.split(' ').count()));
+        for line in lines {
             let outcome = match line.split(' ').collect::<Vec<_>>()[..] {
                 ["value", bytes] => check_value::<T>(release, &hex::decode(bytes).unwrap()),
-                [kind, name, ref parts @ ..] => check_order(&today, kind, name, parts),
+                [kind, name, ref parts @ ..] => check_order(&mut unclaimed, kind, name, parts),
                 _ => Err("is not understood"),
             };
             if let Err(fault) = outcome {
@@ -72,29 +77,27 @@ where
 }
 
 /// Bytes cannot show that two fields of one type, or two empty variants, have changed places. Names
-/// that are gone have been renamed.
+/// that are gone have been renamed. Types of different modules may share a name, so each of today's
+/// answers for only one frozen type.
 fn check_order(
-    today: &BTreeSet<Met>,
+    unclaimed: &mut BTreeSet<(&'static str, &'static str, &'static [&'static str])>,
     kind: &str,
     name: &str,
     before: &[&str],
 ) -> Result<(), &'static str> {
-    let is_in_order = |now: &Met| {
-        let place = |part: &&str| now.parts.iter().position(|it| it == part);
-        match now.variant {
-            Some(_) => (0..).zip(before).all(|(was, it)| place(it).is_none_or(|is| is == was)),
-            None => before.iter().filter_map(place).is_sorted(),
+    let is_in_order = |now: &[&str]| {
+        let place = |part: &&str| now.iter().position(|it| it == part);
+        match kind {
+            "enum" => (0..).zip(before).all(|(was, it)| place(it).is_none_or(|is| is == was)),
+            _ => before.iter().filter_map(place).is_sorted(),
         }
     };
-    // Types of different modules may share a name.
-    let namesakes = today.iter().filter(|it| (it.kind(), it.name) == (kind, name));
-    let likeness = |now: &Met| before.iter().filter(|it| now.parts.contains(it)).count();
-    let best = namesakes.clone().map(likeness).max();
-    if best.is_none() || namesakes.filter(|it| Some(likeness(it)) == best).any(is_in_order) {
-        Ok(())
-    } else {
-        Err("has a part that has moved")
-    }
+    let likeness = |now: &[&str]| before.iter().filter(|it| now.contains(it)).count();
+    let namesakes = unclaimed.iter().filter(|it| (it.0, it.1) == (kind, name));
+    let best = namesakes.max_by_key(|it| (likeness(it.2), Reverse(it.2.len()), is_in_order(it.2)));
+    let Some(&best) = best else { return Ok(()) };
+    unclaimed.remove(&best);
+    if is_in_order(best.2) { Ok(()) } else { Err("has a part that has moved") }
 }
 
 /// Always the same ones, for as long as the type is.
@@ -148,4 +151,21 @@ fn frozen(name: &str, make: impl Fn(Release) -> String) -> Vec<(Release, String)
 fn path(release: Release, name: &str) -> PathBuf {
     let file = format!("release-{}/values/{name}.gz", release.number());
     Path::new(env!("CARGO_MANIFEST_DIR")).join(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_namesake_does_not_excuse_swapped_fields() {
+        let check = |short: &'static [&'static str]| {
+            let long = &["a", "b", "c"][..];
+            let mut today = BTreeSet::from([("struct", "Write", long), ("struct", "Write", short)]);
+            [long, &["a", "b"]].map(|it| check_order(&mut today, "struct", "Write", it).is_ok())
+        };
+        assert_eq!(check(&["a", "b", "x", "y"]), [true, true]);
+        assert_eq!(check(&["b", "a"]), [true, false]);
+        assert_eq!(check(&["b", "a", "x", "y"]), [true, false]);
+    }
 }

@@ -5,7 +5,6 @@ to repeat. Every change names a revision, so a try that arrives after its call h
 That is never renewed once a try may have taken effect.
 """
 
-import contextlib
 import copy
 import http.client
 import itertools
@@ -85,9 +84,7 @@ class Api:
     def learn_revocations(self) -> None:
         """Each call asks another manager first, so a revoked one cannot keep the news to itself."""
         self._managers[:] = sorted(self._managers, key=next(self._turns).__ne__)
-        # Release 2's managers do not tell a project.
-        with contextlib.suppress(Forbidden):
-            self._trust.revoke(self.get(path("revocations")))
+        self._trust.revoke(self.get(path("revocations")))
 
     def get(self, target: str) -> Any:
         return self._call("GET", target, None)

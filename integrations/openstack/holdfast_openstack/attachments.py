@@ -94,8 +94,7 @@ class Attachments:
             if user.has(attachment) if user else _is_ours(attachment):
                 self.end(attachment["id"], Word.DETACHED if user else Word.FORCED)
         for _ in [] if user else self._api.polls(f"the groups of {volume} to shut its last guest out"):
-            # Release 2's managers do not say.
-            if not self._api.get(path("volumes", volume)).get("fencing"):
+            if not self._api.get(path("volumes", volume))["fencing"]:
                 break
 
     def release_leftovers(self, volume: Json) -> Api:

@@ -46,7 +46,7 @@ class Load:
     def __init__(self, machine: Machine, at: float, seconds: int) -> None:
         self.machine, self.at, self.seconds = machine, at, seconds
         self.errors: list[str] = []
-        self.reports: dict[str, list[Any]] = {it: [] for it in ("bench", "verify", "stalled", "commits", "slowest")}
+        self.reports: dict[str, list[Any]] = {it: [] for it in ("bench", "verify", "stalled", "writes", "slowest")}
         self.usage: dict[str, float] = {}
 
     def run(self, rate: float, options: list[str], staged: faults.Faults | None) -> dict[str, Any]:
@@ -106,15 +106,15 @@ class Load:
         """Counts for each second by the gateway's metrics, which can be two seconds old, and outlast a failed load."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         stalled: list[int] = []
-        commits: list[float] = []
+        writes: list[float] = []
         self.reports["stalled"].append(stalled)
-        self.reports["commits"].append(commits)
+        self.reports["writes"].append(writes)
         for second in range(self.seconds):
             sleep_until(self.at + second)
             with opener.open(f"http://{self.machine.metrics_address(gateway)}/metrics", timeout=10) as response:
                 page = response.read().decode()
             stalled.append(sum(it >= STALLED_SECONDS for it in readings(page, "stalled_seconds")))
-            commits.append(sum(readings(page, "commits_total")))
+            writes.append(sum(readings(page, "writes_total")))
         sleep_until(self.at + self.seconds)
         for number in range(min(ASKED_VOLUMES, self.machine.plan.volumes_of(gateway))):
             listed = json.loads(self.machine.ask("volume", "slow", f"g{gateway}-{number}", "--json").stdout or "[]")

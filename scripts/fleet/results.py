@@ -37,9 +37,9 @@ def merge(records: list[Record]) -> Record:
     errors += [f"machine {it} left no record" for it in sorted(missing)]
     if "bare" in records[0]:
         return {"errors": errors, **of_bare([run for it in records for run in it["bare"]])}
-    counts = [row for it in records for row in it["commits"] if len(row) > 1]
+    counts = [row for it in records for row in it["writes"] if len(row) > 1]
     return {"errors": errors, "proposals": total(it["proposals"] for it in records),
-            "gateways_commits_s": round(sum((it[-1] - it[0]) / (len(it) - 1) for it in counts)),
+            "gateways_writes_s": round(sum((it[-1] - it[0]) / (len(it) - 1) for it in counts)),
             **(of_holdfast(records) if any(it["bench"] for it in records) else {})}
 
 

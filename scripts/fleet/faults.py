@@ -22,27 +22,16 @@ SILENT_SECONDS = 3
 VOLUMES_PER_SNAPSHOT = 10
 
 
-class Faults:
+class Power:
+    """What every kind of cut does to one machine."""
+
     def __init__(self, machine: Machine, at: float, seed: int) -> None:
         self.machine, self.at, self.dead = machine, at, machine.plan.dead_drives(seed)
         self.cuts: list[dict[str, int]] = []
         self.operator: dict[str, Any] = {}
-        self.snapshots = [f"g{gateway}-{number}@before" for gateway in machine.gateways
-                          for number in range(0, machine.plan.volumes_of(gateway), VOLUMES_PER_SNAPSHOT)]
-        each(lambda it: machine.insist("snapshot", "create", it, unless="exists"), self.snapshots, 4)
-
-    def jobs(self) -> list[Callable[[], None]]:
-        """Each needs a thread."""
-        jobs: list[Callable[[], None]] = [partial(self.of_server, it) for it in self.machine.servers]
-        return [*jobs, self.of_control_plane if self.machine.index < MANAGERS else self.delete_snapshots]
 
     def wait_for(self, second: float) -> None:
         sleep_until(self.at + second)
-
-    def goes_dark(self, rack: int) -> float:
-        """The rack that has just returned goes last."""
-        racks = self.machine.plan.racks
-        return SITE_CUT + (ALL_DARK - SITE_CUT) * ((rack - 1) % racks) / (racks - 1)
 
     def cut(self, names: list[str], second: float) -> None:
         self.wait_for(second)
@@ -61,6 +50,42 @@ class Faults:
             raise RuntimeError(outcome.stderr)
         self.cuts.append(json.loads(outcome.stdout))
 
+    def restore_server(self, server: int, second: float) -> None:
+        for number in (number for its, number in self.dead if its == server):
+            self.machine.drive(server, number).unlink(missing_ok=True)
+        self.wait_for(second)
+        self.machine.start_server(server)
+
+    def restore_control_plane(self, second: float) -> None:
+        machine = self.machine
+        self.wait_for(second)
+        machine.start_control_plane()
+        if machine.index == 0:
+            self.wait_for(second + OPERATOR - SITE_RETURNS)
+            status = machine.status()
+            self.operator = {key: len(status[key]) for key in ("stalled_groups", "groups_with_survivor")}
+            self.operator |= {"groups": status["groups"], "dead_drives": len(self.dead)}
+            if status["groups_with_survivor"]:
+                machine.insist("trust-survivor", "--all", "--yes", tries=3)
+
+
+class Faults(Power):
+    def __init__(self, machine: Machine, at: float, seed: int) -> None:
+        super().__init__(machine, at, seed)
+        self.snapshots = [f"g{gateway}-{number}@before" for gateway in machine.gateways
+                          for number in range(0, machine.plan.volumes_of(gateway), VOLUMES_PER_SNAPSHOT)]
+        each(lambda it: machine.insist("snapshot", "create", it, unless="exists"), self.snapshots, 4)
+
+    def jobs(self) -> list[Callable[[], None]]:
+        """Each needs a thread."""
+        jobs: list[Callable[[], None]] = [partial(self.of_server, it) for it in self.machine.servers]
+        return [*jobs, self.of_control_plane if self.machine.index < MANAGERS else self.delete_snapshots]
+
+    def goes_dark(self, rack: int) -> float:
+        """The rack that has just returned goes last."""
+        racks = self.machine.plan.racks
+        return SITE_CUT + (ALL_DARK - SITE_CUT) * ((rack - 1) % racks) / (racks - 1)
+
     def of_server(self, server: int) -> None:
         machine, rack = self.machine, self.machine.plan.rack_of(server)
         if server == LIMPER:
@@ -74,10 +99,7 @@ class Faults:
             self.wait_for(RACK_RETURNS)
             machine.start_server(server)
         self.cut_server(server, self.goes_dark(rack))
-        for number in (number for its, number in self.dead if its == server):
-            machine.drive(server, number).unlink(missing_ok=True)
-        self.wait_for(SITE_RETURNS)
-        machine.start_server(server)
+        self.restore_server(server, SITE_RETURNS)
 
     def of_control_plane(self) -> None:
         machine, names = self.machine, ["manager", "etcd"]
@@ -86,15 +108,7 @@ class Faults:
             self.wait_for(RACK_RETURNS)
             machine.start_control_plane()
         self.cut(names, self.goes_dark(machine.index))
-        self.wait_for(SITE_RETURNS)
-        machine.start_control_plane()
-        if machine.index == 0:
-            self.wait_for(OPERATOR)
-            status = machine.status()
-            self.operator = {key: len(status[key]) for key in ("stalled_groups", "groups_with_survivor")}
-            self.operator |= {"groups": status["groups"], "dead_drives": len(self.dead)}
-            if status["groups_with_survivor"]:
-                machine.insist("trust-survivor", "--all", "--yes", tries=3)
+        self.restore_control_plane(SITE_RETURNS)
 
     def delete_snapshots(self) -> None:
         """They are spread out, so that merges are under way as each rack goes dark."""

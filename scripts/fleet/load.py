@@ -43,26 +43,30 @@ def bare(machine: Machine, at: float, seconds: int, rate: float) -> dict[str, An
 
 
 class Load:
-    def __init__(self, machine: Machine, at: float, seconds: int) -> None:
-        self.machine, self.at, self.seconds = machine, at, seconds
+    def __init__(self, machine: Machine, at: float, seconds: int, rate: float, options: list[str]) -> None:
+        self.machine, self.at, self.seconds, self.rate, self.options = machine, at, seconds, rate, options
         self.errors: list[str] = []
         self.reports: dict[str, list[Any]] = {it: [] for it in ("bench", "verify", "stalled", "writes", "slowest")}
         self.usage: dict[str, float] = {}
 
-    def run(self, rate: float, options: list[str], staged: faults.Faults | None) -> dict[str, Any]:
+    def run(self, staged: faults.Faults | None) -> dict[str, Any]:
+        jobs: list[Callable[[], None]] = [self.measure, *(staged.jobs() if staged else [])]
+        events = {faults.ALL_DARK + 2: "outage-began", faults.SITE_RETURNS - 2: "outage-ended"} if staged else {}
+        for it in self.machine.gateways:
+            jobs += [partial(self.bench, it), partial(self.verify, it, events), partial(self.watch, it)]
+        return self.record(jobs, staged) | {"is_staged": bool(staged)}
+
+    def record(self, jobs: list[Callable[[], None]], power: faults.Power | None) -> dict[str, Any]:
+        """Runs the jobs together."""
         machine = self.machine
         logs = {it: it.stat().st_size for it in machine.dir.glob("*.log")}
-        jobs: list[Callable[[], None]] = [self.measure, *(staged.jobs() if staged else [])]
-        for gateway in machine.gateways:
-            jobs += [partial(self.bench, gateway, rate, options), partial(self.verify, gateway, bool(staged)),
-                     partial(self.watch, gateway)]
-        each(self.attempt, jobs, max(1, len(jobs)))
+        each(self.attempt, jobs, len(jobs))
         logged = b"".join(it.read_bytes()[start:] for it, start in logs.items()).decode(errors="replace")
         self.errors += re.findall(r".*panicked.*\n.*", logged)
         self.errors += [f"{name} is not running" for name in machine.names() if not machine.pid_of(name)]
         return {**heading(machine), "servers": machine.plan.servers, "usage": self.usage,
-                "at": self.at, "errors": self.errors, "is_staged": bool(staged), **self.reports,
-                "cuts": staged.cuts if staged else [], "operator": staged.operator if staged else {},
+                "at": self.at, "errors": self.errors, **self.reports,
+                "cuts": power.cuts if power else [], "operator": power.operator if power else {},
                 "proposals": collections.Counter(re.findall(r"why=(\w+)", logged))}
 
     def attempt(self, job: Callable[[], None]) -> None:
@@ -74,22 +78,26 @@ class Load:
     def measure(self) -> None:
         self.usage = usage.rates(self.at, self.seconds)
 
-    def bench(self, gateway: int, rate: float, options: list[str]) -> None:
+    def generator(self, gateway: int, at: float, warmup: int, seconds: int) -> list[object]:
+        """The words of its command."""
         machine, volumes = self.machine, self.machine.plan.volumes_of(gateway)
-        outcome = machine.ask(
-            "bench", machine.uri(gateway, "{n}"), "--json", "--histograms", "--force", "--no-fill", "--threads=1",
-            "--volumes", volumes, "--rate", rate * volumes / machine.plan.volumes, "--seed", gateway + 1,
-            "--start-at", self.at - WARMUP_SECONDS, f"--warmup={WARMUP_SECONDS}s", f"--duration={self.seconds}s",
-            "--interval=1s", *options)
+        return ["bench", machine.uri(gateway, "{n}"), "--json", "--histograms", "--force", "--no-fill", "--threads=1",
+                "--volumes", volumes, "--rate", self.rate * volumes / machine.plan.volumes, "--seed", gateway + 1,
+                "--start-at", at - warmup, f"--warmup={warmup}s", f"--duration={seconds}s", "--interval=1s",
+                *self.options]
+
+    def bench(self, gateway: int) -> None:
+        self.note(gateway, self.machine.ask(*self.generator(gateway, self.at, WARMUP_SECONDS, self.seconds)))
+
+    def note(self, gateway: int, outcome: "subprocess.CompletedProcess[str]") -> None:
         if outcome.returncode:
             raise RuntimeError(f"bench on g{gateway}: {outcome.stderr[-500:]}")
-        self.reports["bench"].append(json.loads(outcome.stdout) | {"volumes": volumes})
+        self.reports["bench"].append(json.loads(outcome.stdout) | {"volumes": self.machine.plan.volumes_of(gateway)})
 
-    def verify(self, gateway: int, has_outage: bool) -> None:
-        """It is told when the whole site is dark, so that it judges promise 5 too."""
+    def verify(self, gateway: int, events: dict[int, str]) -> None:
+        """It is told of events, at these seconds, so that it judges promise 5 too."""
         command = self.machine.holdfast("verify", self.machine.uri(gateway, "verified"), "--json", "--force",
                                         "--events", "--span=4M", "--rate=40", "--depth=4", "--duration=1h")
-        events = {faults.ALL_DARK + 2: "outage-began", faults.SITE_RETURNS - 2: "outage-ended"} if has_outage else {}
         sleep_until(self.at)
         pipe = subprocess.PIPE
         with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:

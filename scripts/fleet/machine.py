@@ -111,11 +111,13 @@ class Machine:
         each(lambda drive: self.insist("drive", "format", drive, tries=1), drives, 8)
         sleep_until(at)
         each(self.start_server, self.servers)
-        for gateway in self.gateways:
-            name = f"g{gateway}"
-            self.start(name, self.holdfast(
-                "gateway", "--name", name, "--socket-dir", self.dir / name, "--lanes=1", "--poll", self.plan.poll,
-                "--retain-dir", self.dir / f"{name}-retained", "--metrics-listen", self.metrics_address(gateway)))
+        each(self.start_gateway, self.gateways)
+
+    def start_gateway(self, gateway: int) -> None:
+        name = f"g{gateway}"
+        self.start(name, self.holdfast(
+            "gateway", "--name", name, "--socket-dir", self.dir / name, "--lanes=1", "--poll", self.plan.poll,
+            "--retain-dir", self.dir / f"{name}-retained", "--metrics-listen", self.metrics_address(gateway)))
 
     def start_control_plane(self) -> None:
         addresses = [socket.gethostbyname(it) for it in self.plan.hosts[:MANAGERS]]

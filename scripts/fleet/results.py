@@ -55,6 +55,7 @@ def of_holdfast(records: list[Record]) -> Record:
                                        for kind in ("bench", "verify", "stalled", "cuts"))
     seconds = list(zip(*(bench["series"] for bench in benches)))
     stalled, volumes = [sum(it) for it in zip(*stalls)], sum(it["volumes"] for it in benches)
+    operator = next((it["operator"] for it in records if it["operator"]), None)
 
     def stretch(start: int, end: int) -> Record:
         slices = [piece for second in seconds[start:end] for piece in second]
@@ -86,6 +87,12 @@ def of_holdfast(records: list[Record]) -> Record:
             "stages": {name: stretch(start, end) for (name, start), end in zip(faults.STAGES.items(), ends)},
             "writes_in_caches": total(cuts),
             "served_after_s": {"99% of volumes": served_after(volumes // 100), "all": served_after(0)},
-            "before_the_operator": next((it["operator"] for it in records if it["operator"]), None),
+            "before_the_operator": operator,
         }
+    if returned := records[0].get("returned_at"):
+        # A guest is surely served once its generator has started, and its longest request has ended.
+        served = sorted(it["start_unix_s"] + it["longest_stall_us"] / 1e6 - returned for it in benches)
+        merged |= {"writes_in_caches": total(cuts), "before_the_operator": operator,
+                   "gateways_served_after_s": {name: round(served[min(int(len(served) * part), len(served) - 1)], 1)
+                                               for name, part in (("half", 0.5), ("90%", 0.9), ("all", 1))}}
     return merged | {"series": [stretch(second, second + 1) for second in range(len(seconds))]}

@@ -32,7 +32,8 @@ const ADVICE: &str = "What a frozen release stored must open for ever. Wrap a ne
 pub fn values<T: Serialize + DeserializeOwned>(name: &str) {
     for (release, text) in frozen(name, freeze::<T>) {
         let today = BTreeSet::from_iter(candidates::<T>(release).flat_map(|(_, met)| met));
-        let mut unclaimed = BTreeSet::from_iter(today.iter().map(|it| (it.kind(), it.name, it.parts)));
+        let mut unclaimed =
+            BTreeSet::from_iter(today.iter().map(|it| (it.kind(), it.name, it.parts)));
         // The longest choose first, or a type could claim a namesake that has all its parts and more.
         let mut lines = Vec::from_iter(text.lines());
         lines.sort_by_key(|line| Reverse(line.split(' ').count()));

@@ -25,6 +25,8 @@ Those commands are now in `holdfast-lab`.
 - [Nobody is judged in an overload](judging-in-an-overload.md)
 - [Moving a volume while it is in use](moving-a-volume.md)
 - [Pools of drives](pools.md)
+- [What only many machines can say about release 4](questions-for-release-4.md)
+- [Work that waits for five simulator tests](work-that-waits.md)
 - [Syncing beside a merge](syncing-beside-a-merge.md)
 - [A core for the commit path](the-commit-core.md)
 - [Two queues for the full test](two-queues-for-the-tests.md)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_sim::{Costs, Fleet};
+use holdfast_sim::{Costs, Fleet, Peak};
 
 fn small_fleet() -> Fleet {
     Fleet {
@@ -58,7 +58,7 @@ fn at_peak_a_commit_takes_six_messages_and_an_empty_flush_at_most_3_6() {
         copysets: Some(30),
         ..small_fleet()
     };
-    let costs = fleet.simulate_peak(&mut |_| {}).unwrap();
+    let (costs, _) = fleet.simulate_peak(Peak::default(), &mut |_| {}).unwrap();
     assert!((5.8..6.1).contains(&costs.replication_for_a_commit()), "{costs:?}");
     assert!((1.9..=3.6).contains(&costs.checks_for_an_empty_flush()), "{costs:?}");
 }

@@ -91,6 +91,10 @@ pub struct Owner {
     /// The serial number that its guest sees, of up to 20 characters. [default: the start of its name]
     #[arg(long)]
     serial: Option<String>,
+    /// The gateway that is expected to attach it. Volumes that name the same one are placed so that their
+    /// empty flushes share messages. Any other can still attach it.
+    #[arg(long, value_name = "GATEWAY")]
+    hypervisor: Option<String>,
 }
 
 pub fn parse_label(text: &str) -> Result<(String, String), &'static str> {
@@ -99,8 +103,14 @@ pub fn parse_label(text: &str) -> Result<(String, String), &'static str> {
 }
 
 impl From<Owner> for NewVolume {
-    fn from(Owner { project, labels, serial }: Owner) -> Self {
-        Self { project, serial, labels: labels.into_iter().collect(), ..Self::default() }
+    fn from(Owner { project, labels, serial, hypervisor }: Owner) -> Self {
+        Self {
+            project,
+            serial,
+            hypervisor,
+            labels: labels.into_iter().collect(),
+            ..Self::default()
+        }
     }
 }
 

@@ -143,6 +143,9 @@ class Driver(driver.VolumeDriver):
         """What an earlier try left may be anything, such as half an image. Returns False if a tenant has it by now."""
         body |= {"name": volume.name, "token": secrets.randbits(64), **identity(volume)}
         body["labels"][TRY_LABEL] = ownership.current_try(volume)
+        # Cinder is not told which host will attach it, unless its creator says so.
+        if hypervisor := volume.metadata.get("holdfast:hypervisor"):
+            body["hypervisor"] = hypervisor
         try:
             self._api.post(target, **body)
         except api.Conflict:

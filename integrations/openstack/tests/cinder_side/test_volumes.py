@@ -31,6 +31,12 @@ def test_a_volume_is_made_grown_and_purged(cinder, cluster):
     assert volume.name not in cluster.run("volume list") + cluster.run("trash list")
 
 
+def test_a_hypervisors_name_reaches_the_managers(cinder, cluster):
+    assert cluster.show(cinder.volume(metadata={"holdfast:hypervisor": "gateway1"}))["size_bytes"] == GIB
+    with pytest.raises(Exception, match="cannot name a gateway"):
+        cinder.volume(metadata={"holdfast:hypervisor": "no such"})
+
+
 def test_a_delete_can_go_to_the_trash(cinder, cluster):
     volume = cinder.volume(b"old")
     twice(cinder.new_driver(holdfast_purge=False).delete_volume, volume)

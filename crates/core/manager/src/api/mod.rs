@@ -368,6 +368,10 @@ pub struct NewVolume {
     pub protected: bool,
     /// What its guest sees, in up to 20 characters. If it is left out, the start of its name.
     pub serial: Option<String>,
+    /// The name of the gateway that is expected to attach it. Volumes that name the same one are placed so that
+    /// their empty flushes share messages. It is only advice, and is not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hypervisor: Option<String>,
     /// Random. A repeat with the same token succeeds instead of finding the name taken. With other
     /// arguments it is refused.
     pub token: Option<u64>,

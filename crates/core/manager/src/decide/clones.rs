@@ -63,6 +63,7 @@ pub fn create<'a>(
             labels,
             protected,
             serial: new.serial.clone(),
+            hypervisor: new.hypervisor.clone(),
             token: None,
         },
         token,

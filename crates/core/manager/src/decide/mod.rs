@@ -40,6 +40,7 @@ pub mod spellings;
 pub mod standbys;
 pub mod starts;
 pub mod states;
+pub mod stripes;
 pub mod tenancy;
 mod tokens;
 pub mod trash;

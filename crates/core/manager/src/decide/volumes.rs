@@ -5,9 +5,10 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Attachments, RateLimits, VolumeSpec};
+use holdfast_map::{Attachments, GatewayId, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
+use super::stripes::{Placer, stripes_for};
 use super::tokens::Token;
 use super::{
     Step, attachments, checks, layers, lookup, loss, names, projects, states, tenancy, usage,
@@ -19,63 +20,35 @@ use crate::api::{
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    Birth, Deleted, Edit, History, Key, Mirror, Provision, Record, Saving, VolumeRecord, Work,
-    shuffle,
+    Birth, Deleted, Edit, History, Key, Mirror, Record, Saving, VolumeRecord, Work, shuffle,
 };
 
 const LARGEST_BYTES: u64 = 256 << 40;
 /// At this rate the largest request already takes half a minute.
 const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
 const LONGEST_BURST_S: u64 = 24 * 3600;
-const MOST_PASSED_OVER: usize = 256;
 /// Of volumes and tallies. etcd limits the operations of a swap.
 const MOST_RECORDS: usize = 100;
 
-/// With up to this many groups, which is 16 servers of 12 drives, a gateway needs few connections even
-/// if it talks to every drive.
-const GROUPS_OF_A_SMALL_CLUSTER: usize = 2048;
-/// A volume has one group for each of these in its size, so that no group grows too large to move.
-const STRIPE_BYTES: u64 = 128 << 30;
-
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
-
-/// How many groups a new volume gets. A gateway keeps a connection to the primary of each, and needs
-/// its word for flushes, so a large cluster gives fewer. journal/cells.md has the figures.
-pub fn stripes_for(config: &Config, cluster_groups: usize, size_bytes: u64) -> usize {
-    let most = config.groups_per_volume;
-    let for_cluster = most * GROUPS_OF_A_SMALL_CLUSTER / cluster_groups.max(1);
-    let for_size = size_bytes.div_ceil(STRIPE_BYTES) as usize;
-    for_cluster.max(for_size).max(config.fewest_groups_per_volume).min(most).max(1)
-}
 
 /// New volumes that are to be saved together. Each is placed as if the earlier ones were there.
 pub struct Creation<'a> {
     view: View<'a>,
     config: Config,
     entropy: u64,
-    emptiest: BTreeSet<Provision>,
+    placer: Placer<'a>,
     volumes: Vec<VolumeRecord>,
     tallies: BTreeSet<u64>,
 }
 
 impl<'a> Creation<'a> {
-    /// Groups that are not serving are passed over if enough others are, so that a volume is not
-    /// born stalled.
     pub fn new(view: View<'a>, most_volumes: usize, config: &Config, entropy: u64) -> Self {
-        let (map, stripes) = (view.map, config.groups_per_volume.max(1));
-        let wanted = most_volumes * stripes;
-        let is_serving =
-            |it: &Provision| map.groups.get(&it.group).is_some_and(|it| view.is_serving(it));
-        let nearly_emptiest = map.provisions.emptiest().take(wanted + MOST_PASSED_OVER);
-        let mut emptiest: BTreeSet<_> = nearly_emptiest.filter(is_serving).take(wanted).collect();
-        if emptiest.len() < stripes {
-            emptiest = map.provisions.emptiest().take(wanted).collect();
-        }
         Self {
             view,
             config: config.clone(),
             entropy,
-            emptiest,
+            placer: Placer::new(view, most_volumes, config),
             volumes: Vec::new(),
             tallies: BTreeSet::new(),
         }
@@ -121,17 +94,17 @@ impl<'a> Creation<'a> {
         let last = self.volumes.last().map_or(self.view.map.last_volume, |last| last.spec.id);
         let id = id_after(last, self.entropy)?;
         let stripes = stripes_for(&self.config, self.view.map.groups.len(), new.size_bytes);
-        let chosen: Vec<_> = (0..stripes).map_while(|_| self.emptiest.pop_first()).collect();
-        if chosen.is_empty() {
+        new.hypervisor.as_deref().map(|it| checks::check_name(it, "gateway")).transpose()?;
+        let hypervisor = new.hypervisor.as_deref().map(GatewayId::named);
+        let groups = self.placer.place((new.size_bytes, stripes), hypervisor, id.0);
+        if groups.is_empty() {
             return Err(no_groups());
         }
-        let share = new.size_bytes / chosen.len() as u64;
-        self.emptiest.extend(chosen.iter().map(|it| Provision::new(it.group, it.bytes + share)));
         let spec = VolumeSpec {
             id,
             name: new.name.clone(),
             size_bytes: new.size_bytes,
-            groups: chosen.iter().map(|provision| provision.group).collect(),
+            groups,
             layer: LayerId(0),
             below: Layers::default(),
             cache: new.cache,

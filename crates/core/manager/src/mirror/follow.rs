@@ -304,7 +304,7 @@ impl Mirror {
         self.news.groups_changed += 1;
         if is_new {
             self.news.group_founded = true;
-            self.provisions.change(id, |bytes| bytes);
+            self.provisions.found(id);
         }
     }
 
@@ -415,11 +415,11 @@ impl Mirror {
             return;
         }
         for group in old.0 {
-            self.provisions.change(group, |bytes| bytes - old.1);
+            self.provisions.remove(group, old.1);
             self.volumes_by_group.remove(&(group, id));
         }
         for group in new.0 {
-            self.provisions.change(group, |bytes| bytes + new.1);
+            self.provisions.add(group, new.1);
             self.volumes_by_group.insert((group, id));
         }
     }

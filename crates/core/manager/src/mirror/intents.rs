@@ -302,7 +302,7 @@ impl Mirror {
             self.promised_names.insert(spec.name.clone(), spec.id);
             for &group in &spec.groups {
                 self.promised_by_group.insert((group, spec.id));
-                self.provisions.change(group, |bytes| bytes + spec.share_bytes());
+                self.provisions.add(group, spec.share_bytes());
             }
         }
         self.intents.insert(intent.subject, intent);
@@ -319,7 +319,7 @@ impl Mirror {
         }
         for &group in &spec.groups {
             self.promised_by_group.remove(&(group, spec.id));
-            self.provisions.change(group, |bytes| bytes - spec.share_bytes());
+            self.provisions.remove(group, spec.share_bytes());
         }
     }
 }

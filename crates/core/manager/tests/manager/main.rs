@@ -18,6 +18,7 @@ mod forced_attaches;
 mod forks;
 mod founding;
 mod gateways;
+mod homes;
 mod hostile;
 mod intents;
 mod jobs;

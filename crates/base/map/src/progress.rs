@@ -68,11 +68,11 @@ impl ProgressMarks {
     }
 
     fn raise_in(&mut self, history: History, saved: Version) -> bool {
-        let rises = saved > self.0.get(&history).copied().unwrap_or_default();
-        if rises {
-            self.0.insert(history, saved);
+        if saved == Version::ZERO {
+            return false;
         }
-        rises
+        let mark = self.0.entry(history).or_default();
+        std::mem::replace(mark, saved.max(*mark)) < saved
     }
 }
 

@@ -16,9 +16,10 @@ use crate::mirror::Mirror;
 const HOLDER_IS_TOLD_FOR: Duration = Duration::from_secs(10);
 const OPERATOR_IS_TOLD_FOR: Duration = Duration::from_secs(600);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sightings(BTreeMap<DriveId, Sighting>);
 
+#[derive(Clone)]
 pub struct Sighting {
     at: Time,
     place: u64,

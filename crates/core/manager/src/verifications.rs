@@ -13,10 +13,11 @@ use crate::fleet::REPORT_LIFE;
 /// By then a verification no longer counts, and a report has said so.
 pub const LAPSED_AFTER: Duration = Duration::from_secs(12);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Verifications(BTreeMap<DriveId, Run>);
 
 /// An unbroken run of reports in which a drive is up.
+#[derive(Clone)]
 struct Run {
     first: Time,
     last: Time,

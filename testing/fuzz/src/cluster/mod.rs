@@ -251,6 +251,7 @@ impl Cluster {
         };
         advance(Endpoint::Lane(lane_of(HONEST)), &mut self.lane);
         advance(MANAGER, &mut self.manager);
+        self.manager.look_here(now);
         let mut has_worked = self.etcd.serve(now, &mut self.manager);
         for (id, shard, drive) in &mut self.shards {
             advance(Endpoint::Shard(*id), shard);

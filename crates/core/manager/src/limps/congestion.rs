@@ -18,7 +18,7 @@ const ON_THE_WAY: usize = THRESHOLDS.len() - 2;
 /// Queues empty one after another, and the last would stand out.
 const DRAINS_WITHIN: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Congestion {
     /// For each primary's server in this round: of how many followers in other racks it has told, and how many were late.
     round: BTreeMap<Host, (u32, u32)>,

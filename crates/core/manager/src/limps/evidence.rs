@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use holdfast_block::DriveId;
 use holdfast_map::{RackId, ServerId};
 use holdfast_wire::lateness::{Lateness, Stage};
+use rustc_hash::FxHashMap;
 
 use super::series::{Bar, Counts, Norm, Norms, Series};
 use crate::mirror::{Evidence, Limper};
@@ -40,7 +41,7 @@ type Paths = BTreeMap<RackId, Series>;
 /// a whole rack can stand out too.
 #[derive(Default)]
 pub struct Pool {
-    drives: BTreeMap<(RackId, DriveId), Series>,
+    drives: FxHashMap<(RackId, DriveId), Series>,
     /// The way to each server, as the primaries of other racks have timed it.
     as_follower: BTreeMap<Host, Paths>,
     /// The way from each server, as its own primaries have timed it.
@@ -65,10 +66,13 @@ impl Pool {
     /// Returns those that stand out: servers, then drives, then paths, and of each the gravest first.
     pub fn end_round(&mut self) -> Vec<Finding> {
         let mut findings = self.judge_servers_and_paths();
-        let totals = Vec::from_iter(self.drives.iter().map(|(&(rack, _), it)| (rack, it.total())));
+        let mut suspects = Vec::from_iter(self.drives.iter().filter(|(_, it)| it.is_often_late()));
+        suspects.sort_unstable_by_key(|&(&drive, _)| drive);
+        let peers = self.drives.iter().take_while(|_| !suspects.is_empty());
+        let totals = Vec::from_iter(peers.map(|(&(rack, _), it)| (rack, it.total())));
         let mut norms =
             [Bar::TwoThirds, Bar::NearlyWorst].map(|it| Norms::new(it, totals.iter().copied()));
-        for (&(rack, drive), series) in self.drives.iter().filter(|(_, it)| it.is_often_late()) {
+        for (&(rack, drive), series) in suspects {
             let found = norms
                 .iter_mut()
                 .filter_map(|it| judge(Limper::Drive(drive), series, it.outside(rack)));
@@ -136,7 +140,7 @@ impl Pool {
     /// Whether this server's own writes to two racks are slow enough to explain the finding.
     fn is_as_slow(&self, primary: &Host, finding: &Finding) -> bool {
         let Evidence { late_by, per_mille, .. } = finding.evidence;
-        let own = without_the_worst(&self.as_primary[primary], Counts::lateness).total();
+        let own = total_without_the_worst(&self.as_primary[primary], Counts::lateness);
         own.per_mille_late_by(late_by) > per_mille / ROUGHLY
     }
 
@@ -157,7 +161,9 @@ fn judge(limper: Limper, series: &Series, norm: Option<&Norm>) -> Option<Finding
 /// Those that stand out even without the one rack that says most against them.
 fn judge_servers(servers: &BTreeMap<Host, Paths>, norms: &mut Norms) -> BTreeMap<Host, Finding> {
     let verdict = |(&host, paths): (&Host, &Paths)| {
-        let series = without_the_worst(paths, Counts::lateness);
+        paths.values().any(|it| it.total().has_late()).then_some(())?;
+        let mut series = Series::default();
+        without_the_worst(paths, Counts::lateness).for_each(|it| series.add(it));
         let norm = series.is_often_late().then(|| norms.outside(host.rack))?;
         Some((host, judge(Limper::Server(host.server), &series, norm)?))
     };
@@ -166,18 +172,19 @@ fn judge_servers(servers: &BTreeMap<Host, Paths>, norms: &mut Norms) -> BTreeMap
 
 /// One limping primary makes the way to every other server look slow, which must not become the norm.
 fn norms(servers: &BTreeMap<Host, Paths>) -> Norms {
-    let usual = |paths| without_the_worst(paths, Counts::slowness).total();
+    let usual = |paths| total_without_the_worst(paths, Counts::slowness);
     Norms::new(Bar::NearlyWorst, servers.iter().map(|(host, paths)| (host.rack, usual(paths))))
 }
 
-/// The sum of all racks but the one whose absence lowers `gravity` most, unless that is the only one.
-fn without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> Series {
-    let totals: Vec<_> = paths.iter().map(|(&rack, series)| (rack, series.total())).collect();
-    let without = |rack| gravity(&totals.iter().filter(|it| it.0 != rack).map(|it| &it.1).sum());
-    let rests = paths.keys().map(|&rack| (rack, without(rack)));
+/// All racks' but the one whose absence lowers `gravity` most, unless that is the only one.
+fn without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> impl Iterator<Item = &Series> {
+    let all: Counts = paths.values().map(Series::total).sum();
+    let rests = paths.iter().map(|(&rack, it)| (rack, gravity(&all.without(&it.total()))));
     let worst = rests.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| paths.len() > 1);
-    let mut pooled = Series::default();
-    let others = paths.iter().filter(|&(&rack, _)| worst.is_none_or(|(it, _)| it != rack));
-    others.for_each(|(_, series)| pooled.add(series));
-    pooled
+    let others = paths.iter().filter(move |&(&rack, _)| worst.is_none_or(|(it, _)| it != rack));
+    others.map(|(_, series)| series)
+}
+
+fn total_without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> Counts {
+    without_the_worst(paths, gravity).map(Series::total).sum()
 }

@@ -17,8 +17,8 @@ use holdfast_wire::control::Headroom;
 use holdfast_wire::lateness::LatenessReport;
 
 use self::congestion::Congestion;
-pub use self::evidence::Finding;
-use self::evidence::{Host, Pool};
+use self::evidence::Host;
+pub use self::evidence::{Finding, Pool};
 use self::flaps::Flaps;
 use crate::fleet::View;
 use crate::mirror::{Limper, Mirror};
@@ -35,9 +35,8 @@ const ONE_BEHIND_IN: usize = 10;
 /// Whoever limps again within this time of a return has relapsed.
 const MEMORY: Duration = Duration::from_secs(600);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Limps {
-    pool: Pool,
     flaps: Flaps,
     congestion: Congestion,
     round_ends: Time,
@@ -64,14 +63,20 @@ pub struct Probation {
 }
 
 impl Limps {
-    pub fn hear(&mut self, now: Time, map: &Mirror, from: ServerId, report: &LatenessReport) {
+    pub fn hear(
+        &mut self,
+        now: Time,
+        map: &Mirror,
+        pool: &mut Pool,
+        (from, report): (ServerId, &LatenessReport),
+    ) {
         let primary = Host { rack: report.rack, server: from };
         for &(drive, lateness) in &report.drives {
             let Some(record) = map.drives.get(&drive) else { continue };
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
             self.congestion.hear(primary, follower, &lateness);
             if !self.is_congested() {
-                self.pool.add(primary, follower, drive, lateness);
+                pool.add(primary, follower, drive, lateness);
             }
         }
         let own = report.dropped.iter().filter(|it| map.server_of(it.0) == Some(from));
@@ -91,14 +96,15 @@ impl Limps {
     }
 
     /// Weighs the evidence. Nothing is read from the view's own `limps`.
-    pub fn end_round(&mut self, view: View) {
+    pub fn end_round(&mut self, view: View, pool: &mut Pool) {
         let View { now, map, .. } = view;
         let lasted = now - std::mem::replace(&mut self.round_ends, now + ROUND) + ROUND;
         self.congestion.end_round(now);
         if self.is_congested() {
+            *pool = Pool::default();
             return self.strike_round(now, lasted, map);
         }
-        self.findings = self.pool.end_round();
+        self.findings = pool.end_round();
         self.findings.extend(self.flaps.end_round(now, map));
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
         self.probations.retain(|_, probation| now - probation.last_seen < MEMORY);
@@ -126,7 +132,7 @@ impl Limps {
 
     /// What was gathered until now is dropped, and the time counts neither for a probation nor against it.
     fn strike_round(&mut self, now: Time, lasted: Duration, map: &Mirror) {
-        (self.pool, self.findings, self.out_of_touch) = Default::default();
+        (self.findings, self.out_of_touch) = Default::default();
         self.flaps.excuse(now);
         let running = self.probations.iter_mut().filter(|it| map.notices.limps.contains_key(it.0));
         for (_, it) in running {

@@ -129,7 +129,7 @@ impl Manager {
                 let group = self.map.groups.get(&copy.group);
                 match group.filter(|it| erasure::may_release(self.view(now), it, drive, let_go)) {
                     Some(group) => orders.releases.extend([(drive, group.id, group.config)]),
-                    None => self.upkeep.agenda.add(copy.group, false),
+                    None => self.upkeep.agenda.add(copy.group, summary.freshness.0, false),
                 }
                 continue;
             }
@@ -153,7 +153,7 @@ impl Manager {
             let may_wait =
                 copy.is_damaged && self.map.groups.get(&copy.group).is_some_and(has_let_go);
             if stalled || is_noted || may_wait || !summary.is_regular {
-                self.upkeep.agenda.add(copy.group, stalled);
+                self.upkeep.agenda.add(copy.group, summary.freshness.0, stalled);
             }
         }
     }

@@ -18,7 +18,7 @@ use super::scheduler::Scheduler;
 use super::sweeper::Sweeper;
 use super::{Job, Manager, Task};
 use crate::api::{DriveCondition, Duty};
-use crate::decide::balance::{self, Need};
+use crate::decide::balance::Need;
 use crate::decide::founding::Plan;
 use crate::decide::standbys::Candidates;
 use crate::decide::{elections, erasure, limps, notices, placement, rebuild};
@@ -41,6 +41,7 @@ pub struct Upkeep {
     pub agenda: Agenda,
     pub pace: Pace,
     review_at: Time,
+    repeat_at: Time,
     /// The groups that the last review would have given a new member, each with its config then.
     growing: BTreeMap<GroupId, u32>,
     /// The group whose standbys are looked at next, and when.
@@ -82,6 +83,7 @@ impl Upkeep {
             agenda: Agenda::default(),
             pace: Pace::new(now),
             review_at: now,
+            repeat_at: now,
             growing: BTreeMap::new(),
             next_standbys: (GroupId(0), now),
             limps_at: now,
@@ -105,6 +107,7 @@ impl Upkeep {
 
     pub fn notices_changed(&mut self, now: Time) {
         self.survey_at = now;
+        self.agenda.forget_reviews();
     }
 
     pub fn edit_ended(&mut self) {
@@ -165,13 +168,16 @@ impl Manager {
         }));
         if now >= self.upkeep.election_at
             && !self.map.groups.is_empty()
-            && !self.is_failing_over(now)
+            && let age = self.electorates_age(now)
+            && let Some(is_due) = self.looks.is_election_due(age)
         {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
-            batch.extend(self.plan_election(now));
             batch.extend(self.plan_council(now));
-            let gone = elections::found_gone_since_a_decision(self.view(now));
-            batch.extend(elections::give_up(self.view(now), &gone));
+            if is_due {
+                batch.extend(self.plan_election(now));
+                let gone = elections::found_gone_since_a_decision(self.view(now));
+                batch.extend(elections::give_up(self.view(now), &gone));
+            }
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
         batch.extend(scheduled);
@@ -197,11 +203,17 @@ impl Manager {
         let last_plan = std::mem::take(&mut self.upkeep.growing);
         // If their swap has failed, they wait neither for another report nor for their turn.
         last_plan.keys().for_each(|&id| self.upkeep.agenda.remove(id));
-        let due = std::iter::from_fn(|| self.upkeep.agenda.pop()).take(BATCH);
+        if now >= self.upkeep.repeat_at {
+            self.upkeep.repeat_at = now + REVIEW_PERIOD;
+            self.upkeep.agenda.begin_period();
+        }
         let mut room = self.upkeep.pace.room();
-        for id in last_plan.keys().copied().chain(due) {
+        let mut planned = last_plan.keys().copied();
+        for _ in 0..last_plan.len() + BATCH {
+            let Some(id) = planned.next().or_else(|| self.upkeep.agenda.pop()) else { break };
             let Some(group) = self.map.groups.get(&id) else { continue };
             let next = rebuild::review(view, &self.config, group, &mut shared);
+            self.upkeep.agenda.note_review(id, group.config, next.is_none());
             if next.as_ref().is_some_and(|it| is_elective(group, it) && can_wait(view, group)) {
                 // Its next report puts it back on the agenda.
                 let Some(rest) = room.checked_sub(1) else { continue };
@@ -220,7 +232,7 @@ impl Manager {
                 break;
             }
         }
-        if self.upkeep.agenda.is_empty() {
+        if self.upkeep.agenda.is_empty() || self.is_failing_over(now) {
             self.upkeep.review_at = now + REVIEW_PERIOD;
         }
         // Failing those, any one of the others. It cannot be told which of them will change again.
@@ -233,12 +245,17 @@ impl Manager {
         batch
     }
 
-    fn plan_election(&mut self, now: Time) -> Option<Edit> {
+    fn electorates_age(&mut self, now: Time) -> Duration {
         let revision = self.map.modified(Key::Electorate);
         if self.upkeep.elected.0 != revision {
             self.upkeep.elected = (revision, now);
         }
-        elections::review(self.view(now), &self.config, now - self.upkeep.elected.1)
+        now - self.upkeep.elected.1
+    }
+
+    fn plan_election(&mut self, now: Time) -> Option<Edit> {
+        let age = self.electorates_age(now);
+        elections::review(self.view(now), &self.config, age)
     }
 
     fn plan_limps(&mut self, now: Time) -> Option<Edit> {
@@ -284,10 +301,11 @@ impl Manager {
         if now < upkeep.survey_at || quiet < settle {
             return None;
         }
+        let need = self.looks.need(now, &self.map)?;
         upkeep.survey_at = now + settle;
         let is_paused = self.map.notices.balancer_paused;
         let rest = settle.max(SURVEY_PERIOD_PER_GROUP * self.map.groups.len() as u32);
-        match balance::need(view, &self.config) {
+        match need {
             Need::Drain(_) if upkeep.pace.room() == 0 => {}
             Need::Drain(groups) => return Some(begin_moves(&self.map, groups)),
             Need::Even(_) if is_paused => upkeep.survey_at = now + rest,

@@ -64,7 +64,7 @@ pub enum Aspect {
     ExportEnded(LayerId),
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Changes {
     loaded_at: Revision,
     since_then: BTreeMap<Topic, Revision>,

@@ -21,7 +21,7 @@ use super::{
 use crate::etcd::{Change, Entry, Revision};
 
 /// Who must be told of what has changed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct News {
     pub routes: BTreeSet<(DriveId, GroupId)>,
     pub lanes: BTreeSet<LaneId>,
@@ -129,7 +129,7 @@ impl Mirror {
             }
         }
         self.advance_to(revision, records)?;
-        self.changes = Changes::unknown_until(revision);
+        self.changes = Changes::unknown_until(revision).into();
         Ok(())
     }
 
@@ -259,7 +259,8 @@ impl Mirror {
 
     fn insert_drive(&mut self, id: DriveId, drive: DriveRecord) {
         let moves = drive.moves;
-        self.placements.move_drive(id, self.server_of(id), drive.shard.server);
+        let from = self.server_of(id);
+        self.placements.move_drive(id, from, drive.shard.server);
         match self.drives.insert(id, drive) {
             None => self.news.drive_added = true,
             Some(old) if old.moves != moves => {

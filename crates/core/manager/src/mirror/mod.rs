@@ -75,8 +75,10 @@ pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};
 
 use self::table::Table;
 use crate::etcd::{Change, Revision};
+use crate::lending::{Lent, LentMap};
 
-#[derive(Default)]
+/// A clone is cheap, as long as every field that grows with the fleet is [lent](crate::lending).
+#[derive(Clone, Default)]
 pub struct Mirror {
     /// etcd's, plus `revision_base`.
     pub revision: Revision,
@@ -114,27 +116,27 @@ pub struct Mirror {
     pub next_electorate: Option<Electorate>,
 
     active_release: Release,
-    modified: BTreeMap<Key, Revision>,
-    changes: changes::Changes,
-    accounts: projects::Accounts,
-    page_names: BTreeMap<VolumeId, layout::PageNames>,
+    modified: LentMap<Key, Revision>,
+    changes: Lent<changes::Changes>,
+    accounts: Lent<projects::Accounts>,
+    page_names: LentMap<VolumeId, layout::PageNames>,
     summaries: summaries::Summaries,
-    pub placements: placements::Placements,
-    pub provisions: provisions::Provisions,
-    pub served: served::Served,
-    volumes_by_name: BTreeMap<String, VolumeId>,
-    volumes_by_birth: BTreeSet<(Birth, VolumeId)>,
+    pub placements: Lent<placements::Placements>,
+    pub provisions: Lent<provisions::Provisions>,
+    pub served: Lent<served::Served>,
+    volumes_by_name: Lent<BTreeMap<String, VolumeId>>,
+    volumes_by_birth: Lent<BTreeSet<(Birth, VolumeId)>>,
     /// Those that have neither started since release 1 nor been removed.
     pub old_gateways: BTreeSet<GatewayId>,
     deposed_by_gateway: BTreeSet<(GatewayId, VolumeId)>,
     /// Clones, and deleted ones that are still being purged.
-    readers_by_snapshot: BTreeSet<(SnapshotId, VolumeId)>,
-    volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
+    readers_by_snapshot: Lent<BTreeSet<(SnapshotId, VolumeId)>>,
+    volumes_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     /// Of volumes whose creation is still an intent.
     promised_names: BTreeMap<String, VolumeId>,
-    promised_by_group: BTreeSet<(GroupId, VolumeId)>,
-    layer_tasks_by_group: BTreeSet<(GroupId, VolumeId)>,
-    purges_by_group: BTreeSet<(GroupId, VolumeId)>,
+    promised_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
+    layer_tasks_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
+    purges_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     grants_changed: BTreeMap<LaneId, Revision>,
     /// The highest of the groups'. Every lane needs permits that are no older.
     pub permits_from: Revision,

@@ -58,14 +58,14 @@ impl Default for Tenancy {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Accounts {
     by_project: BTreeMap<String, Account>,
     /// Each volume that has an intent, as that will leave it.
     promised: BTreeMap<VolumeId, (String, Charge)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Account {
     charge: Charge,
     volumes: BTreeSet<(String, VolumeId)>,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::shuffle;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Provisions {
     bytes: FxHashMap<GroupId, u64>,
     ranked: BTreeSet<Provision>,

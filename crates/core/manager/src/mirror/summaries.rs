@@ -10,6 +10,7 @@ use holdfast_map::GroupRecord;
 
 use super::Mirror;
 use crate::COPIES;
+use crate::lending::Lent;
 
 #[derive(Clone, Copy, Default)]
 pub struct Summary {
@@ -19,9 +20,9 @@ pub struct Summary {
     pub is_regular: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Summaries {
-    by_number: Vec<Summary>,
+    by_number: Lent<Vec<Summary>>,
     irregular: BTreeSet<GroupId>,
 }
 

@@ -5,6 +5,7 @@ mod announcements;
 mod arguments;
 mod attachments;
 mod balance;
+mod busy_fleet;
 mod catalogs;
 mod congestion;
 mod copysets;

@@ -101,8 +101,10 @@ fn calls_for_the_status_share_one_look_and_wait_for_a_failover() {
     world.run(2);
     let status = || Request::Status { fresh: false };
     let one = records_read(&mut world, |world| drop(world.managers[0].core.status(world.now)));
-    let many = records_read(&mut world, |world| call_at_once(world, (0..50).map(|_| status())));
-    assert!(many < one * 3, "{one} records, and then {many}");
+    let before = world.managers[0].records_read_aside;
+    call_at_once(&mut world, (0..50).map(|_| status()));
+    let many = world.managers[0].records_read_aside - before;
+    assert!(one <= many && many < one * 3, "{one} records, and then {many}");
 
     let call = world.ask(0, status());
     for number in 0..20 {
@@ -110,6 +112,42 @@ fn calls_for_the_status_share_one_look_and_wait_for_a_failover() {
         world.tick();
     }
     assert!(world.answer_if_given(call).is_none());
+    assert!(matches!(world.answer(call), Ok(Response::Status(_))));
+}
+
+#[test]
+fn the_deciding_thread_reads_as_much_for_a_status_however_many_servers_there_are() {
+    let [few, many] = [12, 60].map(|servers| {
+        let mut world = World::healthy(6, servers, 4);
+        world.script.nobody_reports = true;
+        // Whatever the reports have put on its agenda.
+        (0..30).for_each(|_| world.tick());
+        let mut read = |act: &dyn Fn(&mut World)| {
+            records_read(&mut world, |world| {
+                act(world);
+                (0..10).for_each(|_| world.tick());
+            })
+        };
+        let asked = read(&|world| _ = world.ask(0, Request::Status { fresh: false }));
+        let looked = asked.saturating_sub(read(&|_| {}));
+        (looked, records_read(&mut world, |world| drop(world.managers[0].core.status(world.now))))
+    });
+    assert!(many.1 > few.1 * 4 && many.0 < few.1 / 2, "{few:?} records, and then {many:?}");
+}
+
+#[test]
+fn a_failover_and_a_command_go_on_while_a_look_is_under_way() {
+    let mut world = world_with(1, 0);
+    let config = world.groups()[0].config;
+    world.managers[0].holds_looks = true;
+    let call = world.ask(0, Request::Status { fresh: false });
+    world.run(1);
+    propose_a_drop(&mut world, 0);
+    world.tick();
+    assert_eq!(world.groups()[0].config, config + 1);
+    world.call(0, attach(0)).unwrap();
+    assert!(world.answer_if_given(call).is_none());
+    world.managers[0].holds_looks = false;
     assert!(matches!(world.answer(call), Ok(Response::Status(_))));
 }
 

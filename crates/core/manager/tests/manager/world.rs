@@ -1,17 +1,18 @@
 //! Carries messages between the managers, etcd and the servers, in steps of virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_block::{DriveId, Time};
 use holdfast_manager::api::{self, NewVolume, Request, Response, Status, VolumeInfo};
 use holdfast_manager::etcd::{self, Event, Revision};
-use holdfast_manager::{Config, Manager};
+use holdfast_manager::{Config, Look, Manager};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ManagerId, PermitKey};
 use holdfast_wire::control::{FromManager, ToManager};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::{Message, Node};
 
+use crate::busy_fleet::Work;
 use crate::catalogs::Catalogs;
 use crate::etcd::Etcd;
 use crate::server::{Script, Server};
@@ -50,6 +51,12 @@ pub struct ManagerNode {
     pub is_mute: bool,
     /// It is so busy that it acts only once in so many ticks.
     pub ticks_per_turn: usize,
+    pub work: Work,
+    /// It is handed back in the next turn, or as soon after that as `holds_looks` is off.
+    look: Option<Look>,
+    pub holds_looks: bool,
+    /// By the looks that have been handed back.
+    pub records_read_aside: u64,
     has_read_its_file: bool,
 }
 
@@ -101,16 +108,42 @@ impl ManagerNode {
             is_walled_off: false,
             is_mute: false,
             ticks_per_turn: 1,
+            work: Work::default(),
+            look: None,
+            holds_looks: false,
+            records_read_aside: 0,
             has_read_its_file: false,
         }
     }
 
     fn hear(&mut self, now: Time, from: Endpoint, message: Message) {
-        self.core.handle_message(now, from, message);
+        self.timed(|it| it.handle_message(now, from, message));
+    }
+
+    fn take_turn(&mut self, now: Time) {
+        if let Some(look) = self.look.take_if(|_| !self.holds_looks) {
+            let began = Instant::now();
+            let findings = look.take();
+            self.work.aside += began.elapsed();
+            self.records_read_aside += findings.records_read;
+            self.timed(|it| it.handle_findings(now, findings));
+        }
+        let mut look = None;
+        self.timed(|it| {
+            it.advance(now);
+            look = it.poll_look(now);
+        });
+        self.look = self.look.take().or(look);
+    }
+
+    fn timed(&mut self, act: impl FnOnce(&mut Manager)) {
+        let began = Instant::now();
+        act(&mut self.core);
+        self.work.add(began);
     }
 
     fn hear_etcd(&mut self, now: Time, event: Event) {
-        self.core.handle_etcd(now, event);
+        self.timed(|it| it.handle_etcd(now, event));
     }
 
     fn exchange(&mut self, now: Time, etcd: &mut Etcd) {
@@ -226,7 +259,7 @@ impl World {
         }
         // All plan before any is heard by etcd, so that they collide.
         let has_turn = |node: &&mut ManagerNode| self.ticks.is_multiple_of(node.ticks_per_turn);
-        self.managers.iter_mut().filter(has_turn).for_each(|node| node.core.advance(self.now));
+        self.managers.iter_mut().filter(has_turn).for_each(|node| node.take_turn(self.now));
         for number in 0..self.managers.len() {
             let owner = if self.managers[number].shares_the_fork { 2 } else { number };
             let mut fork = self.managers[owner].fork.take();

@@ -4,21 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use holdfast_manager::api::{
-    DriveCondition, DriveStatus, EtcdDatabase, LimpStatus, PeerStatus, ProjectInfo, Rebuild,
-    Severity, Status, VolumeUse,
+    DriveCondition, DriveStatus, EtcdDatabase, LimpStatus, PeerStatus, ProjectInfo, Severity,
+    Status,
 };
 
 use super::Figures;
 use super::page::Page;
 
-pub struct ManagerFigures {
-    pub status: Status,
-    pub rebuild: Option<Rebuild>,
-    pub projects: Vec<ProjectInfo>,
-    pub volumes: Vec<VolumeUse>,
-}
-
-impl Figures for ManagerFigures {
+impl Figures for holdfast_manager::Figures {
     const ROLE: &str = "manager";
 
     fn describe(managers: &[Arc<Self>], page: &mut Page) {

@@ -280,12 +280,18 @@ impl Mirror {
         edit
     }
 
-    /// The records whose entries a group may hold. Those that belong to no volume are all included,
+    /// The records whose entries these groups may hold. Those that belong to no volume are all included,
     /// because the groups that they drew depend on how many there were when they were saved.
-    pub fn saved_in(&self, group: GroupId) -> BTreeSet<Key> {
-        let promised = self.promised_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
-        let volumes = self.volumes_in(group).chain(promised.map(|it| it.1)).map(Key::Volume);
-        let volumes = volumes.chain(self.purges_in(group).map(|it| Key::Purge(it.1)));
+    pub fn saved_in(&self, groups: &[GroupId]) -> BTreeSet<Key> {
+        if groups.is_empty() {
+            return BTreeSet::new();
+        }
+        let volumes = groups.iter().flat_map(|&group| {
+            let promised =
+                self.promised_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
+            let volumes = self.volumes_in(group).chain(promised.map(|it| it.1)).map(Key::Volume);
+            volumes.chain(self.purges_in(group).map(|it| Key::Purge(it.1)))
+        });
         let may_be_here = |key: &&Key| matches!(key.subject(), Some(Subject::Record(_)));
         let others = self.modified.keys().filter(may_be_here);
         volumes.chain(others.copied()).collect()

@@ -332,6 +332,26 @@ fn a_volume_is_saved_again_after_a_loss_although_its_record_changes_meanwhile() 
     assert_eq!(world.etcd.revision(), revision, "it is saved for ever");
 }
 
+#[test]
+fn a_volume_is_saved_again_after_a_loss_although_every_manager_restarts_first() {
+    let mut world = World::healthy(3, 3, 1);
+    let subject = Subject::Volume(world.volume(0, create("db", 1 << 30, 1)).id);
+    world.run(2);
+    world.catalogs.entries.retain(|key, _| key.1 != subject);
+    for mut group in world.groups() {
+        group.config += 1;
+        group.history_from = group.config;
+        world.put_group(&group);
+    }
+    world.managers.fill_with(|| crate::world::ManagerNode::new(world.now));
+    world.run(10);
+    assert!(world.catalogs.entries.keys().any(|key| key.1 == subject));
+
+    let revision = world.etcd.revision();
+    world.run(5);
+    assert_eq!(world.etcd.revision(), revision, "it is saved for ever");
+}
+
 /// Its witness may be about to bring an old copy up to date.
 #[test]
 fn a_lone_survivor_is_not_given_up_while_its_witness_reports_no_stall() {

@@ -229,6 +229,12 @@ impl Damage {
         self.suspects.contains_key(&object)
     }
 
+    /// An object can stay under repair for ever, if its other blocks are suspected anew during each attempt.
+    pub fn is_repairing_any(&self, objects: &[ObjectKey], blocks: BlockSet) -> bool {
+        let mut suspects = objects.iter().filter_map(|object| self.suspects.get(object));
+        suspects.any(|it| !it.intersection(blocks).is_empty())
+    }
+
     /// The blocks that no drive had when last asked, as far as there is room to remember.
     pub fn beyond_repair(&self, object: ObjectKey) -> BlockSet {
         if self.lost.len() >= MAX_OBJECTS {

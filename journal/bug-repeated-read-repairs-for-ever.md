@@ -22,3 +22,5 @@ Seed 1373 of `disaster` at 529e93bd still left a read unanswered. We first took 
   A source now ignores a repeat while it is reading for the same question.
 
 The tests are `a_read_does_not_wait_for_the_repair_of_its_objects_other_blocks`, with the planted bug `read-waits-for-other-blocks`, and `a_pull_that_is_repeated_while_its_blocks_are_being_read_is_read_once`.
+
+**What is left.** That seed's reads are now answered, but it fails a later check. Each attempt at a repair takes the bad drive half a second, and the simulator's scrubs follow each other without a pause. So the group always has a repair under way, and keeps a former witness's one block, which is the safe side.

@@ -1,4 +1,4 @@
-//! Invariant: an empty store is its superblocks and nothing else. Every other block is reached
+//! Invariant: an empty store is its superblocks, and its places for shadows if it has any. Every other block is reached
 //! only through a checksum or carries the drive's identity, so what the drive held before is inert.
 //!
 //! A cut can turn any block being written into garbage, which looks like somebody else's data. So
@@ -12,6 +12,7 @@ use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
 
 use crate::disk::layout::{LONGEST_RING, Layout, Tuning};
+use crate::disk::shadow::{self, Proof};
 use crate::disk::superblock::{MARK_ADDRESS, Superblock, mark};
 use crate::io::{Io, Purpose};
 use crate::journal::Fillers;
@@ -20,6 +21,7 @@ use crate::{Identity, OpenError, Owner};
 /// Writes an empty store, with a layout that suits the drive's size (from 4 MiB to 256 TiB).
 pub struct Format {
     io: Io,
+    superblock: Superblock,
     /// Sets of blocks still to be written. Each is made durable before the next.
     steps: VecDeque<Vec<(u64, [u8; BLOCK_BYTES])>>,
     fillers: Fillers,
@@ -43,7 +45,7 @@ impl Format {
         identity: Identity,
         tuning: Tuning,
     ) -> Result<Self, OpenError> {
-        let mut superblock = Superblock {
+        let superblock = Superblock {
             release: Default::default(),
             identity,
             owner,
@@ -59,6 +61,20 @@ impl Format {
             proof: Default::default(),
             sessions: Vec::new(),
         };
+        Ok(Self::of(superblock))
+    }
+
+    /// As [`OpenOptions::tears_cleanly`](crate::OpenOptions::tears_cleanly) would declare it later.
+    pub fn tearing_cleanly(self) -> Self {
+        let layout = &self.superblock.layout;
+        let places = [0, 1].map(|n| layout.data.start + n * layout.shadow_blocks());
+        Self::of(Superblock { proof: Proof::Shadows { places }, ..self.superblock })
+    }
+
+    fn of(mut superblock: Superblock) -> Self {
+        let unused = shadow::unused(&superblock.identity, superblock.layout.shadow_blocks());
+        let places = superblock.proof.places().into_iter().flatten();
+        let places = places.flat_map(|place| (place..).zip(unused.as_chunks().0.iter().copied()));
         // Every slot, so that no superblock of an earlier store survives.
         let [[first, even], [second, odd]] = [0, 1].map(|generation| {
             superblock.generation = generation;
@@ -67,20 +83,21 @@ impl Format {
         // The first block stays zero for as long as the mark counts: see `recovery::superblocks`.
         let steps = [
             vec![(MARK_ADDRESS, mark())],
-            vec![second, even, odd],
+            [second, even, odd].into_iter().chain(places).collect(),
             vec![(MARK_ADDRESS, [0; BLOCK_BYTES])],
             vec![first],
         ];
         // A longer ring is a test's way to reach high addresses, and never goes round.
-        let ring = superblock.layout.journal.take(LONGEST_RING as usize);
+        let ring = superblock.layout.journal.clone().take(LONGEST_RING as usize);
         let fillers = Fillers::new(&superblock.identity, ring);
-        Ok(Self {
+        Self {
             io: Io::default(),
+            superblock,
             steps: steps.into(),
             fillers,
             is_flushed: true,
             outcome: Some(Ok(())),
-        })
+        }
     }
 
     /// For a drive that is [`OpenError::HalfFormatted`]. Its mark is not written again, since a cut

@@ -10,6 +10,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use holdfast_local::{Cut, LocalCluster, Shape, Victims};
 use holdfast_runtime::{ClusterFile, Encryption, Termination, entropy};
 
+use super::tears::{CutFlag, Tears};
 use crate::units::parse_size;
 
 #[derive(Args)]
@@ -75,6 +76,9 @@ struct Up {
     /// For simulated drives: a flush time such as 2ms, or a class such as consumer-nvme.
     #[arg(long, value_name = "PROFILE")]
     sim_latency: Option<String>,
+    /// What its drives are declared to do in a power cut, as for `holdfast drive format`.
+    #[arg(long, value_enum, default_value_t)]
+    tears: Tears,
     /// The most threads in each server. [default: as for `holdfast server`]
     #[arg(long, value_name = "N")]
     shards_per_server: Option<u16>,
@@ -146,6 +150,8 @@ struct PowerCut {
     /// Decides which cached writes are kept, lost, torn or left unreadable. [default: a random one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    #[command(flatten)]
+    kind: CutFlag,
 }
 
 fn parse_pair<T: FromStr>(text: &str) -> Result<(String, T), String> {
@@ -220,6 +226,7 @@ impl Up {
             },
             drive_dir: self.drive_dir.map(std::path::absolute).transpose()?,
             sim_latency: self.sim_latency,
+            tears_cleanly: self.tears == Tears::Cleanly,
             rebuild_grace: self.rebuild_grace.map(|it| humantime::format_duration(it).to_string()),
             rack_addresses: self.rack_address.into_iter().collect(),
             rack_prefixes: self.rack_exec.into_iter().collect(),
@@ -254,7 +261,7 @@ impl PowerCut {
             None => Victims::Named(self.names),
         };
         let seed = self.seed.unwrap_or_else(entropy);
-        let cuts = cluster.power_cut(&victims, seed)?;
+        let cuts = cluster.power_cut(&victims, self.kind.get(), seed)?;
         eprintln!("Cut the power, with seed {seed}. `holdfast local start` restores it.");
         for Cut { drive, report } in cuts {
             eprintln!("  {}: {report}", drive.display());

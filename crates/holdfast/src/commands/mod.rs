@@ -29,6 +29,7 @@ mod server;
 mod snapshot;
 mod status;
 mod sync_method;
+mod tears;
 mod top;
 mod trash;
 mod tune_tcp;

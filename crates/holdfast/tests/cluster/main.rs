@@ -52,6 +52,7 @@ mod starvation;
 mod support;
 mod swaps;
 mod takeover;
+mod tears;
 mod thin;
 mod tools;
 mod trash;

@@ -32,6 +32,7 @@ impl ControlPlane {
             drive_bytes: 1 << 30,
             drive_kind: DriveKind::Sim,
             drive_dir: None,
+            tears_cleanly: false,
             sim_latency: None,
             rebuild_grace: None,
             encryption: Default::default(),

@@ -244,6 +244,7 @@ impl StandIn {
         let describe = |&drive: &DriveId| DriveReport {
             start: Default::default(),
             blocks_beyond: 0,
+            tears: Default::default(),
             arrival: None,
             slot: drive.to_string(),
             drive: Some(drive),

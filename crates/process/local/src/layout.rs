@@ -37,6 +37,9 @@ pub struct Shape {
     pub drive_kind: DriveKind,
     pub drive_dir: Option<PathBuf>,
     pub sim_latency: Option<String>,
+    /// What new drives are declared to do.
+    #[serde(default)]
+    pub tears_cleanly: bool,
     pub rebuild_grace: Option<String>,
     pub encryption: Encryption,
     /// Where a rack's processes listen, if not on loopback.

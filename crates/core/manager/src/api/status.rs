@@ -196,6 +196,9 @@ pub struct DriveStatus {
     pub in_use: bool,
     pub scrubbed_round: u64,
     pub counters: DriveCounters,
+    /// Absent while its server does not report it.
+    #[serde(default)]
+    pub tears: Option<holdfast_wire::control::Tears>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

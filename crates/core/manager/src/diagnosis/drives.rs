@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, DriveId};
-use holdfast_wire::control::{DriveReport, DriveState};
+use holdfast_wire::control::{DriveReport, DriveState, Tears};
 
 use super::some;
 use crate::Config;
@@ -116,6 +116,7 @@ fn explain(config: &Config, unopened: &BTreeSet<String>, status: &mut Status) {
     };
     let full = those(&|drive| drive.full);
     let hung = those(&|drive| drive.condition == DriveCondition::Hung);
+    let dirty = those(&|drive| drive.tears == Some(Tears::FoundDirty));
     let silent = those(&|it| {
         let is_explained = unopened.contains(&format!("{}:{}", it.server, it.slot));
         it.condition == DriveCondition::Silent && it.duty != Duty::Maintenance && !is_explained
@@ -134,6 +135,16 @@ fn explain(config: &Config, unopened: &BTreeSet<String>, status: &mut Status) {
         status.warn(
             format!("Requests are not finishing on {drives}."),
             format!("Check the kernel's log. {later}"),
+        );
+    }
+    if let Some(drives) = dirty {
+        status.warn(
+            format!(
+                "A start found garbage on {drives}, declared to tear cleanly. Commits there take two flushes again."
+            ),
+            "If that followed a power cut, the model tears dirtily: stop each server that has it in turn, and run \
+             `holdfast drive set --tears dirtily` on all such drives. If not, a sector has rotted, and \
+             `--tears cleanly` restores the declaration.",
         );
     }
     if let Some(drives) = silent {
@@ -167,6 +178,7 @@ fn row(
         in_use: false,
         scrubbed_round: bay.map_or(0, |bay| bay.scrubbed_round),
         counters: bay.map(|bay| bay.counters).unwrap_or_default(),
+        tears: bay.filter(|bay| bay.drive.is_some()).map(|bay| *bay.tears),
     }
 }
 

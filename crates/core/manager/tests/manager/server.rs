@@ -413,6 +413,7 @@ impl Server {
         let describe = |(index, bay): (usize, &Bay)| DriveReport {
             start: bay.start,
             blocks_beyond: 0,
+            tears: Default::default(),
             arrival: bay.is_identified.then_some(Arrival { drive: bay.drive, is_admitted: true }),
             slot: format!("slot{index}"),
             drive: bay.is_open.then_some(bay.drive),

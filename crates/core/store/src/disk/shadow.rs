@@ -104,6 +104,11 @@ impl Stamp {
     }
 }
 
+/// A place in which every sector is an old one.
+pub fn unused(identity: &Identity, blocks: u64) -> Buffer {
+    Stamp { session: 0, durable: 0, is_shadow: false }.encode(identity, &[], blocks)
+}
+
 /// The most blocks that a copy of so many can take.
 pub fn most_blocks(copied: usize) -> u64 {
     (copied * (BLOCK_BYTES + size_of::<Label>())).div_ceil(SECTORS_PER_BLOCK * PART_BYTES) as u64

@@ -71,7 +71,7 @@ impl Session {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Superblock {
-    /// The one at which it is written.
+    /// The one at which it is written, unless its proof needs a later format.
     pub release: Release,
     pub identity: Identity,
     pub owner: Option<Owner>,
@@ -152,7 +152,9 @@ impl Superblock {
 
     pub fn encode(&self) -> [u8; BLOCK_BYTES] {
         let roots = (self.index, self.spill, Since::<2, _>((self.owner.clone(), self.dropped_at)));
-        let roots = (roots, Since::<4, _>(self.proof));
+        // An operator may declare shadows before the drive has heard that their release is active.
+        let is_early = self.release < Release::FOUR && self.proof != Proof::Seals;
+        let roots = (roots, Since::<4, _>((self.proof, is_early)));
         let (release, tuning) = (self.release.raised_for(&roots), self.layout.tuning);
         let mut fields = Fields {
             magic: MAGIC,
@@ -225,7 +227,8 @@ impl Superblock {
         let sessions = fields.sessions.get(..fields.session_count.get() as usize)?.iter();
         let layout = Layout::new(fields.blocks.get(), tuning).ok()?;
         let root_pages = fields.root_pages[..layout.root_pages().len()].iter();
-        let ((roots, Since::<4, _>(proof)), _) = release.take(rest).ok()?;
+        let ((roots, Since::<4, _>((proof, is_early))), _) = release.take(rest).ok()?;
+        let release = if is_early { Release::THREE } else { release };
         let (index, spill, Since::<2, _>((owner, dropped_at))) = roots;
         let superblock = Self {
             release: release.max(Release::default()),
@@ -289,7 +292,7 @@ mod tests {
         let roots = size_of::<(Tree, Option<NodeRef>)>() * 5 / 4 + 16;
         let owner = Owner::new(&"h".repeat(LONGEST_HOST_ID), &"s".repeat(LONGEST_SERVER_NAME));
         let proof = Proof::Shadows { places: [1 << 36; 2] };
-        let owner = Release::LATEST.size_of(&(Some(owner), Some(u64::MAX), proof)).unwrap();
+        let owner = Release::LATEST.size_of(&(Some(owner), Some(u64::MAX), proof, true)).unwrap();
         assert!(size_of::<Fields>() + roots + owner < BLOCK_BYTES, "{roots} and {owner} bytes");
     }
 }

@@ -5,7 +5,6 @@
 
 use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::Buffer;
-use holdfast_format::Release;
 
 use super::pages::Loaded;
 use crate::disk::layout::{Layout, SEGMENT_BLOCKS};
@@ -100,9 +99,8 @@ impl Shadows {
 
 /// Makes every sector an old one.
 pub fn stamp_places(superblock: &Superblock, proof: Proof, io: &mut Io) {
-    let stamp = Stamp { session: 0, durable: 0, is_shadow: false };
     for place in proof.places().into_iter().flatten() {
-        let blocks = stamp.encode(&superblock.identity, &[], superblock.layout.shadow_blocks());
+        let blocks = shadow::unused(&superblock.identity, superblock.layout.shadow_blocks());
         io.write(Purpose::WriteSeal, 0, place, blocks);
     }
 }
@@ -114,9 +112,6 @@ fn addresses(layout: &Layout, proof: Proof) -> impl Iterator<Item = u64> + use<>
 
 fn find_places(superblock: &Superblock, loaded: &Loaded) -> Result<[u64; 2], OpenError> {
     let (layout, blocks) = (&superblock.layout, superblock.layout.shadow_blocks());
-    if superblock.release < Release::FOUR {
-        return Err(OpenError::NoShadows { why: "its cluster's upgrade has not been finished" });
-    }
     let is_free = |place: &u64| {
         let run = (u64::MAX >> (SEGMENT_BLOCKS - blocks)) << (place % SEGMENT_BLOCKS);
         loaded.space.busy((place / SEGMENT_BLOCKS) as usize) & run == 0
@@ -125,5 +120,5 @@ fn find_places(superblock: &Superblock, loaded: &Loaded) -> Result<[u64; 2], Ope
     let has_room =
         blocks_to_spare(layout, &loaded.index, loaded.space.free()) >= 2.0 * blocks as f64;
     let places = free.next().zip(free.next()).filter(|_| has_room);
-    places.map(Into::into).ok_or(OpenError::NoShadows { why: "it is too full" })
+    places.map(Into::into).ok_or(OpenError::NoShadows)
 }

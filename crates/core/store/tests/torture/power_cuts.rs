@@ -180,7 +180,7 @@ fn recover(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
         let interrupt = work.random.random_ratio(1, 3);
         let events = if interrupt { work.random.random_range(1..80) } else { u32::MAX };
         match rig.open_within(false, events) {
-            Some(Err(OpenError::NoShadows { .. })) => rig.tears_cleanly = None,
+            Some(Err(OpenError::NoShadows)) => rig.tears_cleanly = None,
             Some(result) => return result.expect("an honest drive always opens"),
             None if work.random.random_ratio(1, 4) => rig.kill(),
             None => {

@@ -1,8 +1,10 @@
 //! With shadows a commit takes one flush, and a reported write is still never taken for a torn one.
 
 use holdfast_block::{BLOCK_BYTES, GroupId};
+use holdfast_drive::blocking;
 use holdfast_drive::sim::{Image, UNREADABLE};
-use holdfast_store::{OpenError, Proof, SEAL_ADDRESSES, Tuning};
+use holdfast_format::Release;
+use holdfast_store::{Identify, OpenError, Proof, SEAL_ADDRESSES, Tuning};
 use rand::Rng;
 
 use crate::campaign::{CLEAN, FUA_SEEDS, SHADOWS, Tally, campaign_from};
@@ -204,7 +206,7 @@ fn cut_and_count_doubts(seed: u64, tally: &mut Tally) {
             rig.tears_cleanly =
                 pick(&mut work.random, &[None, Some(true), Some(true), Some(false)]);
             let outcome = rig.open_within(false, events).transpose();
-            assert!(matches!(outcome, Ok(_) | Err(OpenError::NoShadows { .. })), "{outcome:?}");
+            assert!(matches!(outcome, Ok(_) | Err(OpenError::NoShadows)), "{outcome:?}");
             rig.power_cut();
         }
         rig.tears_cleanly = None;
@@ -259,7 +261,7 @@ fn a_drive_keeps_its_shadows_until_it_is_told_otherwise_or_garbles_one() {
 }
 
 #[test]
-fn a_drive_of_an_earlier_release_or_without_room_is_refused_and_unchanged() {
+fn a_drive_without_room_is_refused_and_unchanged() {
     let mut full = Rig::small(SHADOWS);
     full.kill();
     full.tears_cleanly = Some(false);
@@ -271,11 +273,35 @@ fn a_drive_of_an_earlier_release_or_without_room_is_refused_and_unchanged() {
         full.commit(write(object(block / 256), (block % 256) as u16, 1, u64::from(block) + 1));
         full.settle();
     }
-    for (mut rig, reason) in [(Rig::small(0), "upgrade"), (full, "full")] {
-        rig.power_cut();
-        let before = rig.drive.image().clone();
-        rig.tears_cleanly = Some(true);
-        let Err(OpenError::NoShadows { why }) = rig.open(false) else { panic!("{reason}") };
-        assert!(why.contains(reason) && *rig.drive.image() == before);
-    }
+    full.power_cut();
+    let before = full.drive.image().clone();
+    full.tears_cleanly = Some(true);
+    assert!(matches!(full.open(false), Err(OpenError::NoShadows)));
+    assert!(*full.drive.image() == before);
+}
+
+#[test]
+fn shadows_raise_the_format_only_while_they_last_and_never_the_release() {
+    let mut rig = Rig::small(0);
+    let mut reopened = |tears_cleanly, active| {
+        rig.store().raise_release(active);
+        rig.commit(write(object(0), 0, 1, 1));
+        rig.store().request_checkpoint();
+        rig.settle();
+        rig.kill();
+        rig.tears_cleanly = tears_cleanly;
+        rig.open(false).unwrap();
+        rig.verify();
+        rig.kill();
+        let label = blocking::run(&mut rig.drive, &mut rig.now, Identify::new(SMALL, None));
+        rig.open(false).unwrap();
+        rig.verify();
+        (label.unwrap().format, rig.store().release())
+    };
+    assert_eq!(reopened(Some(true), Release::THREE), (13, Release::THREE));
+    assert_eq!(reopened(None, Release::THREE), (13, Release::THREE));
+    assert_eq!(reopened(Some(false), Release::THREE), (12, Release::THREE));
+    assert_eq!(reopened(Some(true), Release::THREE), (13, Release::THREE));
+    assert_eq!(reopened(None, Release::FOUR), (13, Release::FOUR));
+    assert_eq!(reopened(Some(false), Release::FOUR), (13, Release::FOUR));
 }

@@ -7,7 +7,7 @@ sys.path.insert(0,os.environ.get("SCRIPTS",os.path.dirname(os.path.abspath(__fil
 from pathlib import Path
 from fleet.machine import Machine,each
 from fleet.plan import Plan
-w=Path(tempfile.mkdtemp(dir="/dev/shm",prefix="loops")); ctl=w/"ctl"; ctl.write_text("0 0 0"); (w/"c").mkdir(); os.environ["TRIAL_DIR"]=str(w/"c")
+w=Path(tempfile.mkdtemp(dir="/dev/shm",prefix="loops")); ctl=w/"ctl"; ctl.write_text(sys.argv[4].split(",")[0]+" 0 0"); (w/"c").mkdir(); os.environ["TRIAL_DIR"]=str(w/"c")
 sh=lambda c:sp.run(c,shell=True,check=True)
 line=sp.Popen([os.path.dirname(os.path.abspath(__file__))+"/line",ctl]); time.sleep(.2)
 sh(f"""ip link set lo up; ip link set tun0 up mtu {os.environ.get('MTU',60000)} txqueuelen 10000; ip addr add 10.9.0.2/24 dev tun0; ip route add local 10.9.0.0/24 dev tun0 table local

@@ -196,7 +196,7 @@ impl Reactor {
         if let Some(count) = self.transport.new_manager_count.take() {
             node.handle_manager_count(count);
         }
-        if let Some(usual) = self.transport.new_round_trip.take().filter(|_| crate::trial::flag(2)) {
+        if let Some(usual) = self.transport.new_round_trip.take() {
             node.handle_round_trip(usual);
         }
     }

@@ -21,7 +21,7 @@ impl Transport {
     /// For a link that has just been given a message. Decides whether that waits for company.
     pub(super) fn gather(&mut self, peer: Endpoint) {
         let usual = self.round_trips.usual();
-        if usual < SHORTEST_GAP || !crate::trial::flag(1) {
+        if usual < SHORTEST_GAP {
             return;
         }
         let Some(link) = self.links.get_mut(&peer) else { return };

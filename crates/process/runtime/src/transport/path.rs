@@ -18,7 +18,7 @@ const LONGEST_ACK_DELAY: Duration = Duration::from_millis(20);
 const ACK_DELAY: u32 = 8;
 /// A packet follows the last on its connection after this part of the time that is lost in queues.
 /// Both ends' pauses count as such time, so more than a half would feed on itself.
-const GAP_DIVISOR: u32 = 3;
+const GAP_DIVISOR: u32 = 2;
 /// A timer would cost more than so short a pause could save.
 pub(super) const SHORTEST_GAP: Duration = Duration::from_micros(200);
 const LONGEST_GAP: Duration = Duration::from_millis(20);
@@ -51,17 +51,26 @@ impl Path {
         let [least, smoothed] =
             [info.tcpi_min_rtt, info.tcpi_rtt].map(|it| Duration::from_micros(it.into()));
         self.smoothed = smoothed;
-        if std::mem::replace(&mut self.least, least) != least && crate::trial::flag(0) {
+        if std::mem::replace(&mut self.least, least) != least {
             let wanted = (least * ACK_DELAY).clamp(SHORTEST_ACK_DELAY, LONGEST_ACK_DELAY);
             self.ack_delay = short_timer::allow_for(socket, wanted);
         }
+    }
+
+    /// As if the kernel had measured that, once and for all.
+    #[cfg(test)]
+    pub fn with_round_trip(smoothed: Duration) -> Self {
+        Self { measured_at: Time(u64::MAX), smoothed, ..Self::default() }
     }
 
     /// The least time between two packets, if answers usually take this long.
     pub fn gap(&self, usual_round_trip: Duration) -> Duration {
         // Some answers, such as liveness proofs, take two round trips on the calmest network.
         let queued = usual_round_trip.min(self.smoothed).saturating_sub(self.least * 2);
-        Some(queued / GAP_DIVISOR * (1 + crate::trial::flag(3) as u32)).filter(|&it| it >= SHORTEST_GAP).unwrap_or_default().min(LONGEST_GAP)
+        Some(queued / GAP_DIVISOR)
+            .filter(|&it| it >= SHORTEST_GAP)
+            .unwrap_or_default()
+            .min(LONGEST_GAP)
     }
 }
 
@@ -79,7 +88,7 @@ mod tests {
         assert_eq!(gap_micros(50, 1000, 300), 0, "a calm network");
         assert_eq!(gap_micros(2000, 9000, 4000), 0, "a long, calm one");
         assert_eq!(gap_micros(50, 300, 90_000), 0, "a calm path, beside others");
-        assert_eq!(gap_micros(2000, 20_000, 13_000), 3000);
+        assert_eq!(gap_micros(2000, 20_000, 13_000), 4500);
         assert_eq!(gap_micros(2000, 900_000, 900_000), 20_000);
     }
 }

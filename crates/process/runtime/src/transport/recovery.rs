@@ -52,7 +52,8 @@ impl Recovery {
     pub fn note_written(&mut self, now: Time, ack_delay: Duration) {
         self.acknowledge_at = None;
         let least_patience = ack_delay * 2 + SWEEP_EVERY;
-        self.tail = Some(Tail { sent: now, least_patience, check_at: now + least_patience, probes: 0 });
+        self.tail =
+            Some(Tail { sent: now, least_patience, check_at: now + least_patience, probes: 0 });
     }
 
     fn due_at(&self) -> Option<Time> {
@@ -107,7 +108,6 @@ impl Transport {
             if self.links.get(&peer).is_some_and(|link| link.gathers_until.is_some()) {
                 return self.write(peer);
             }
-            crate::trial::count("quickack");
             socket::acknowledge_now(connection.socket());
         }
         let Some(mut tail) = connection.recovery.tail.take_if(|tail| tail.check_at <= now) else {

@@ -11,7 +11,9 @@ use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use holdfast_format::{Since, Until};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Start, Term, Witness};
+use crate::{
+    AcceptedLoss, Dropped, MapVersion, Overruled, PoolId, RackId, ShardId, Start, Term, Witness,
+};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -84,6 +86,8 @@ pub struct GroupRecord {
     /// their copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
     /// Only a full list can lack one, so it is refilled with any drive that may have a copy, until none is left out.
     pub let_go: Vec<DriveId>,
+    /// That of every drive that it ever lists.
+    pub pool: Since<4, PoolId>,
 }
 
 /// One member takes another's place. `from` stays counted until the group serves with `to`.
@@ -176,6 +180,7 @@ impl GroupRecord {
             lost: None,
             overruled: Vec::new(),
             let_go: Vec::new(),
+            pool: Since::default(),
         }
     }
 

@@ -27,7 +27,7 @@ pub use attachments::{
 };
 pub use copy_up::{Attestation, CopyProof, CopyReceipt, ProvenCopy, objects_to_copy};
 pub use drops::Dropped;
-pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
+pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, PoolId, RackId, ServerId, ShardId};
 pub use group::{
     COPIES, GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site,
 };

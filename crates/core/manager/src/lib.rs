@@ -35,6 +35,7 @@ mod map_rebuild;
 mod mirror;
 mod openings;
 mod peers;
+mod scope;
 mod sightings;
 mod sizes;
 mod slow_commits;

@@ -18,6 +18,8 @@ use crate::io::{Io, Purpose};
 use crate::journal::Fillers;
 use crate::{Identity, OpenError, Owner};
 
+pub const LONGEST_POOL_NAME: usize = 32;
+
 /// Writes an empty store, with a layout that suits the drive's size (from 4 MiB to 256 TiB).
 pub struct Format {
     io: Io,
@@ -45,10 +47,22 @@ impl Format {
         identity: Identity,
         tuning: Tuning,
     ) -> Result<Self, OpenError> {
+        Self::in_pool("", owner, blocks, identity, tuning)
+    }
+
+    pub fn in_pool(
+        pool: &str,
+        owner: Option<Owner>,
+        blocks: u64,
+        identity: Identity,
+        tuning: Tuning,
+    ) -> Result<Self, OpenError> {
+        assert!(pool.len() <= LONGEST_POOL_NAME, "the name would not fit in a superblock");
         let superblock = Superblock {
             release: Default::default(),
             identity,
             owner,
+            pool: pool.to_owned(),
             layout: Layout::new(blocks, tuning)?,
             generation: 0,
             root_pages: Vec::new(),

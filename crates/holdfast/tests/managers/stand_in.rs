@@ -199,6 +199,7 @@ impl StandIn {
             is_duplicate: false,
             starter: Default::default(),
             past: Default::default(),
+            pool: Default::default(),
             map_versions: Default::default(),
             nonce: 0,
             server: format!("server{}", self.number),

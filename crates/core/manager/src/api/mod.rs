@@ -13,6 +13,7 @@ mod losses;
 mod map_rebuild;
 mod peers;
 mod places;
+mod pools;
 mod projects;
 mod schedules;
 mod slow_commits;
@@ -41,6 +42,7 @@ pub use map_rebuild::{
 };
 pub use peers::{EtcdDatabase, Peer, PeerCondition, PeerState, PeerStatus};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
+pub use pools::{DEFAULT_POOL, NewPool, PoolInfo, PoolRequest, PoolSettings};
 pub use projects::{
     Charge, DEFAULT_PROJECT, Labels, NewProject, NewQuota, ProjectInfo, ProjectRequest,
     ProjectSettings, Quota,
@@ -74,6 +76,7 @@ pub struct Caller {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
+    Pool(PoolRequest),
     Project(ProjectRequest),
     Trash(TrashRequest),
     Job(JobRequest),
@@ -318,6 +321,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// The one change that a cluster without groups takes, since all its drives may be waiting for it.
+    pub(crate) fn founds_a_pool(&self) -> bool {
+        matches!(self, Self::Pool(PoolRequest::Create(_)))
+    }
+
     /// The name of the volume that it creates or changes, if any.
     pub(crate) fn volume_changed(&self) -> Option<&str> {
         match self {
@@ -361,6 +369,12 @@ pub struct NewVolume {
     pub limits: RateLimits,
     /// If it is left out, the credential's own, or else `default`.
     pub project: Option<String>,
+    /// Only an administrator may name one. With neither this nor a tier, it is `default`.
+    #[serde(skip)]
+    pub pool: Option<String>,
+    /// It gets one of the pools that have this tier.
+    #[serde(skip)]
+    pub tier: Option<String>,
     #[serde(default)]
     pub labels: Labels,
     /// A protected volume can be neither deleted nor rolled back.
@@ -384,6 +398,8 @@ pub struct NewVolume {
 pub enum Response {
     Volume(VolumeInfo),
     Volumes(Vec<VolumeInfo>),
+    Pool(PoolInfo),
+    Pools(Vec<PoolInfo>),
     Project(ProjectInfo),
     Projects(Vec<ProjectInfo>),
     Trash(Vec<TrashInfo>),

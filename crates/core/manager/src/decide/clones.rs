@@ -60,6 +60,8 @@ pub fn create<'a>(
             cache,
             limits,
             project,
+            pool: map.pool(map.pool_of(parent)).map(|it| it.name),
+            tier: None,
             labels,
             protected,
             serial: new.serial.clone(),

@@ -27,6 +27,7 @@ pub mod names;
 pub mod notices;
 pub mod outages;
 pub mod placement;
+pub mod pools;
 pub mod projects;
 pub mod quorum;
 pub mod rebuild;

@@ -30,7 +30,7 @@ pub fn is_whole(view: View, group: &GroupRecord) -> bool {
         && racks(view, group.counted().filter(|&drive| drive != to)).len() == COPIES
 }
 
-/// What the reviews of one batch share. Each part looks at every drive, so it is built on first need.
+/// What the reviews of one batch share in one pool. Each part looks at every drive, so it is built on first need.
 pub struct Batch<'a> {
     placer: Option<Placer<'a>>,
     standbys: Candidates<'a>,
@@ -51,7 +51,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-/// The group's next record, if a manager should change it.
+/// The group's next record, if a manager should change it. `view` is of its pool.
 pub fn review<'a>(
     view: View<'a>,
     config: &Config,

@@ -13,7 +13,7 @@ use holdfast_map::GatewayId;
 
 use crate::Config;
 use crate::fleet::View;
-use crate::mirror::{Provision, shuffle};
+use crate::mirror::{Provision, Ranking, shuffle};
 
 const MOST_PASSED_OVER: usize = 256;
 /// With up to this many groups, which is 16 servers of 12 drives, a gateway needs few connections even
@@ -39,9 +39,10 @@ pub fn stripes_for(config: &Config, cluster_groups: usize, size_bytes: u64) -> u
     for_cluster.max(for_size).max(config.fewest_groups_per_volume).min(most).max(1)
 }
 
-/// Places some volumes, each as if the earlier ones were there.
+/// Places some volumes in its view's pool, each as if the earlier ones were there.
 pub struct Placer<'a> {
     view: View<'a>,
+    ranking: &'a Ranking,
     emptiest: BTreeSet<Provision>,
     added: BTreeMap<GroupId, u64>,
 }
@@ -50,15 +51,16 @@ impl<'a> Placer<'a> {
     /// Groups that are not serving are passed over if enough others are, so that a volume is not
     /// born stalled.
     pub fn new(view: View<'a>, most_volumes: usize, config: &Config) -> Self {
-        let (provisions, stripes) = (&view.map.provisions, config.groups_per_volume.max(1));
+        let ranking = view.map.provisions.ranking(view.pool.unwrap_or_default());
+        let stripes = config.groups_per_volume.max(1);
         let wanted = most_volumes * stripes;
-        let nearly_emptiest = provisions.emptiest().take(wanted + MOST_PASSED_OVER);
+        let nearly_emptiest = ranking.emptiest().take(wanted + MOST_PASSED_OVER);
         let mut emptiest: BTreeSet<_> =
             nearly_emptiest.filter(|it| is_serving(view, it.group)).take(wanted).collect();
         if emptiest.len() < stripes {
-            emptiest = provisions.emptiest().take(wanted).collect();
+            emptiest = ranking.emptiest().take(wanted).collect();
         }
-        Self { view, emptiest, added: BTreeMap::new() }
+        Self { view, ranking, emptiest, added: BTreeMap::new() }
     }
 
     /// There are fewer than `stripes` only if the cluster has no more. `entropy` is the volume's own.
@@ -84,13 +86,13 @@ impl<'a> Placer<'a> {
     /// The emptiest group of the hypervisor's first home that has room.
     fn home(&self, hypervisor: GatewayId, share: u64) -> Option<GroupId> {
         let (view, map) = (self.view, self.view.map);
-        let slack = HOME_SLACK * map.provisions.mean_share().unwrap_or(share).min(STRIPE_BYTES);
-        let mean = map.provisions.mean_of_a_group();
+        let slack = HOME_SLACK * self.ranking.mean_share().unwrap_or(share).min(STRIPE_BYTES);
+        let mean = self.ranking.mean_of_a_group();
         let has_room = |drive| {
             let (bytes, groups) = self.load_of(drive);
             bytes <= mean.saturating_mul(groups).saturating_add(slack)
         };
-        let anchors = map.provisions.ring_from(hypervisor.0).take(MOST_HOMES);
+        let anchors = self.ranking.ring_from(hypervisor.0).take(MOST_HOMES);
         anchors.filter_map(|it| map.groups.get(&it)).find_map(|anchor| {
             let drives = anchor.members.iter().map(|it| it.drive);
             if !drives.clone().all(has_room) || view.lacks_headroom(&[anchor.id]) {
@@ -107,7 +109,7 @@ impl<'a> Placer<'a> {
     /// the start of a disk is often its busiest part.
     fn beside(&self, home: GroupId, mut groups: Vec<GroupId>, entropy: u64) -> Vec<GroupId> {
         let (view, others) = (self.view, groups.len() - 1);
-        let rivals = view.map.provisions.ring_from(shuffle(entropy, 0)).take(RIVALS);
+        let rivals = self.ranking.ring_from(shuffle(entropy, 0)).take(RIVALS);
         groups.extend(rivals.filter(|&it| is_serving(view, it)));
         groups.retain(|&it| it != home);
         groups.sort_by_cached_key(|&it| (self.fullness(it), shuffle(it.0.into(), entropy), it));

@@ -27,6 +27,14 @@ impl Token {
         Self { given, stamp: shuffle(given, 0) & !OF_ARGUMENTS | digest & OF_ARGUMENTS }
     }
 
+    /// With two more arguments. If neither is given, the stamp is what it was before there were pools.
+    pub fn in_place(self, pool: &Option<String>, tier: &Option<String>) -> Self {
+        match (pool, tier) {
+            (None, None) => self,
+            _ => Self::new(self.given, &(self.stamp, pool, tier)),
+        }
+    }
+
     /// Whether this same request left one of the stamps. An error if another with its token did.
     pub fn is_repeat_of(self, stamps: &[u64]) -> Result<bool, Error> {
         // Release 1 kept the bare token.

@@ -2,16 +2,16 @@
 //!
 //! Invariant: an id is never reused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Attachments, GatewayId, RateLimits, VolumeSpec};
+use holdfast_map::{Attachments, GatewayId, PoolId, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
 use super::stripes::{Placer, stripes_for};
 use super::tokens::Token;
 use super::{
-    Step, attachments, checks, layers, lookup, loss, names, projects, states, tenancy, usage,
+    Step, attachments, checks, layers, lookup, loss, names, pools, projects, states, tenancy, usage,
 };
 use crate::Config;
 use crate::api::{
@@ -37,7 +37,8 @@ pub struct Creation<'a> {
     view: View<'a>,
     config: Config,
     entropy: u64,
-    placer: Placer<'a>,
+    most_volumes: usize,
+    placers: BTreeMap<PoolId, Placer<'a>>,
     volumes: Vec<VolumeRecord>,
     tallies: BTreeSet<u64>,
 }
@@ -48,7 +49,8 @@ impl<'a> Creation<'a> {
             view,
             config: config.clone(),
             entropy,
-            placer: Placer::new(view, most_volumes, config),
+            most_volumes,
+            placers: BTreeMap::new(),
             volumes: Vec::new(),
             tallies: BTreeSet::new(),
         }
@@ -66,7 +68,8 @@ impl<'a> Creation<'a> {
         let token = Token::new(
             token,
             &(new.size_bytes, new.cache, new.limits, &new.labels, new.protected, &new.serial),
-        );
+        )
+        .in_place(&new.pool, &new.tier);
         let project =
             projects::find(self.view.map, new.project.as_deref().unwrap_or(DEFAULT_PROJECT))?;
         let made = made_before(self.view.map, (&new.name, &project.name), token, seen)?;
@@ -93,10 +96,18 @@ impl<'a> Creation<'a> {
         new.serial.as_deref().map(checks::check_serial).transpose()?;
         let last = self.volumes.last().map_or(self.view.map.last_volume, |last| last.spec.id);
         let id = id_after(last, self.entropy)?;
-        let stripes = stripes_for(&self.config, self.view.map.groups.len(), new.size_bytes);
         new.hypervisor.as_deref().map(|it| checks::check_name(it, "gateway")).transpose()?;
         let hypervisor = new.hypervisor.as_deref().map(GatewayId::named);
-        let groups = self.placer.place((new.size_bytes, stripes), hypervisor, id.0);
+        let added = |pool| {
+            let there = self.volumes.iter().filter(|it| self.view.map.pool_of(it) == pool);
+            there.map(|it| it.spec.size_bytes).sum()
+        };
+        let pool = pools::choose(self.view, (new.pool.as_deref(), new.tier.as_deref()), added)?;
+        let view = self.view.of_pool(pool);
+        let stripes = stripes_for(&self.config, view.group_count(), new.size_bytes);
+        let placer = self.placers.entry(pool);
+        let placer = placer.or_insert_with(|| Placer::new(view, self.most_volumes, &self.config));
+        let groups = placer.place((new.size_bytes, stripes), hypervisor, id.0);
         if groups.is_empty() {
             return Err(no_groups());
         }

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_map::{GroupRecord, MapVersion};
+use holdfast_map::{GroupRecord, MapVersion, PoolId};
 
 use super::Manager;
 use super::statuses::Circumstances;
@@ -30,7 +30,7 @@ pub struct Looks {
     /// Each with when its reports must have been written, and whether the map has been found current for it.
     statuses: Vec<(Option<Time>, bool, CallId)>,
     figures: Question<(), Figures>,
-    survey: Question<(), Survey>,
+    survey: Question<PoolId, Survey>,
     /// Given the electorate's age: whether it, or the list of drives that are given up, should change.
     election: Question<Duration, bool>,
     is_under_way: bool,
@@ -56,6 +56,7 @@ pub struct Figures {
 }
 
 struct Survey {
+    pool: PoolId,
     need: Need,
     /// Of the map that it was made from.
     revision: Revision,
@@ -71,7 +72,7 @@ pub struct Look {
     config: Config,
     statuses: Vec<(Option<Time>, Circumstances, Vec<CallId>)>,
     figures: Option<(Circumstances, Option<Rebuild>)>,
-    survey: Option<()>,
+    survey: Option<PoolId>,
     election: Option<Duration>,
 }
 
@@ -120,14 +121,15 @@ impl Looks {
     }
 
     /// Ask until it is given. It leaves out the groups that have changed since the look.
-    pub fn need(&mut self, now: Time, map: &Mirror) -> Option<Need> {
-        let Survey { need, revision, version, handed_back } = self.survey.ask(())?;
+    pub fn need(&mut self, now: Time, map: &Mirror, wanted: PoolId) -> Option<Need> {
+        let Survey { pool, need, revision, version, handed_back } = self.survey.ask(wanted)?;
         let is_as_it_was = |key| map.modified(key) <= revision;
-        if now - handed_back > SURVEY_LIFE
+        if pool != wanted
+            || now - handed_back > SURVEY_LIFE
             || version.is_some_and(|it| !map.versions.contains(it))
             || ![Key::Notices, Key::BalanceRound].into_iter().all(is_as_it_was)
         {
-            return self.need(now, map);
+            return self.need(now, map, wanted);
         }
         let unchanged = |mut groups: Vec<GroupRecord>| {
             groups.retain(|it| is_as_it_was(Key::Group(it.id)));
@@ -170,7 +172,7 @@ impl Look {
     /// In a large fleet this takes tenths of a second.
     pub fn take(self) -> Findings {
         let (map, config, read_before) = (&self.map, &self.config, self.map.records_read());
-        let view = View { now: self.now, map, fleet: &self.fleet, since: None };
+        let view = View::new(self.now, map, &self.fleet);
         let statuses = self.statuses.into_iter().flat_map(|(since, circumstances, calls)| {
             let status = Box::new(circumstances.diagnose(View { since, ..view }, config));
             calls.into_iter().map(move |id| (id, Response::Status(status.clone())))
@@ -189,8 +191,9 @@ impl Look {
         Findings {
             statuses: statuses.collect(),
             figures: self.figures.map(figures),
-            survey: self.survey.map(|()| Survey {
-                need: balance::need(view, config),
+            survey: self.survey.map(|pool| Survey {
+                pool,
+                need: balance::need(view.of_pool(pool), config),
                 revision,
                 version,
                 handed_back: self.now,

@@ -107,7 +107,7 @@ impl Manager {
         UpgradeStatus { active_release: active.number(), newest_release, awaited, processes }
     }
 
-    /// For the swap that founds a cluster's first groups: the newest release that all its known processes
+    /// For the swap that founds a cluster's first groups, or its first pool: the newest release that all its known processes
     /// speak. It holds no data yet, so an older process that comes later loses nothing by being refused.
     pub(super) fn first_release(&self, view: View) -> Option<Edit> {
         let releases = view.fleet.builds.all().map(|it| it.release);

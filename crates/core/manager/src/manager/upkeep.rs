@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
-use holdfast_map::{COPIES, GroupRecord};
-use holdfast_wire::control::Headroom;
+use holdfast_map::{COPIES, GroupRecord, PoolId};
+use holdfast_wire::control::{DriveState, Headroom};
 
 use super::absorptions::Absorptions;
 use super::agenda::Agenda;
@@ -50,17 +50,24 @@ pub struct Upkeep {
     election_at: Time,
     /// The revision of the electorate, and when that was first seen.
     elected: (Revision, Time),
-    survey_at: Time,
-    drive_added_at: Time,
-    /// Once begun, founding goes on until there are enough groups.
-    founding: Option<Founding>,
-    /// Since when every survey has found the cluster uneven.
-    uneven_since: Option<Time>,
+    started_at: Time,
+    /// Each that has drives.
+    pools: BTreeMap<PoolId, Growth>,
     absorptions: Absorptions,
     pub leftovers: LeftoverChecks,
     pub sweeper: Sweeper,
     scheduler: Scheduler,
     under_way: usize,
+}
+
+/// No pool waits for another to settle.
+struct Growth {
+    survey_at: Time,
+    drive_added_at: Time,
+    /// Once begun, founding goes on until there are enough groups.
+    founding: Option<Founding>,
+    /// Since when every survey has found the pool uneven.
+    uneven_since: Option<Time>,
 }
 
 struct Founding {
@@ -69,6 +76,12 @@ struct Founding {
     /// When so many were last up.
     complete_at: Time,
     plan: Plan,
+}
+
+impl Growth {
+    fn quiet_for(&self, view: View) -> Duration {
+        (view.now - self.drive_added_at).min(view.listened_for())
+    }
 }
 
 impl Founding {
@@ -89,10 +102,8 @@ impl Upkeep {
             limps_at: now,
             election_at: now,
             elected: (0, now),
-            survey_at: now,
-            drive_added_at: now,
-            founding: None,
-            uneven_since: None,
+            started_at: now,
+            pools: BTreeMap::new(),
             absorptions: Absorptions::default(),
             leftovers: LeftoverChecks::default(),
             sweeper: Sweeper::default(),
@@ -101,12 +112,14 @@ impl Upkeep {
         }
     }
 
-    pub fn drive_added(&mut self, now: Time) {
-        (self.drive_added_at, self.survey_at, self.founding) = (now, now, None);
+    pub fn pool_grew(&mut self, now: Time, pool: PoolId) {
+        let uneven_since = self.pools.get(&pool).and_then(|it| it.uneven_since);
+        let growth = Growth { survey_at: now, drive_added_at: now, founding: None, uneven_since };
+        self.pools.insert(pool, growth);
     }
 
     pub fn notices_changed(&mut self, now: Time) {
-        self.survey_at = now;
+        self.pools.values_mut().for_each(|it| it.survey_at = now);
         self.agenda.forget_reviews();
     }
 
@@ -130,42 +143,46 @@ impl Manager {
             let task = Task { job: Job::Upkeep, deadline: now, current: false, place: None };
             return self.session.submit(task, raise, Priority::Urgent);
         }
+        // The first load of the map brings no news.
+        for pool in self.map.pools.with_drives() {
+            if !self.upkeep.pools.contains_key(&pool) {
+                self.upkeep.pool_grew(self.upkeep.started_at, pool);
+            }
+        }
         let mut batch = self.plan_rebuilds(now);
         batch.extend(notices::expire(self.view(now)).or_else(|| self.plan_limps(now)));
         batch.extend(self.map.forget_idle_writers());
-        if batch.is_empty()
-            && self.upkeep.founding.is_none()
-            && !self.failovers.is_in_full_swing(now)
-        {
-            batch.extend(self.survey(now));
+        if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
+            let idle = self.upkeep.pools.iter().filter(|it| it.1.founding.is_none());
+            let longest_due = idle.min_by_key(|it| it.1.survey_at).map(|it| *it.0);
+            batch.extend(longest_due.and_then(|pool| self.survey(now, pool)));
         }
+        let founding = self.upkeep.pools.iter().filter(|it| it.1.founding.is_some());
+        let founding = Vec::from_iter(founding.map(|it| *it.0));
         // Without a write quorum, the others could give the same numbers to groups of their own.
-        if batch.is_empty() && self.upkeep.founding.is_some() && self.has_write_quorum(now) {
+        if batch.is_empty() && !founding.is_empty() && self.has_write_quorum(now) {
             // The first groups wait for an electorate that has their drives.
             let is_first = self.map.groups.is_empty();
             let election = is_first.then(|| self.plan_election(now));
-            batch = Vec::from_iter(election.flatten().or_else(|| self.plan_founding(now)));
+            // The pools share the numbers, so one founds at a time.
+            let found = || founding.into_iter().find_map(|pool| self.plan_founding(now, pool));
+            batch = Vec::from_iter(election.flatten().or_else(found));
         }
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
             batch = self.plan_standbys(now);
-            let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+            let view = View::new(now, &self.map, &self.fleet);
             batch.extend(self.upkeep.absorptions.plan(view));
         }
         let mut scheduled = Vec::new();
         if !self.failovers.is_in_full_swing(now) {
-            let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+            let view = View::new(now, &self.map, &self.fleet);
             let (edits, to_verify) = self.upkeep.leftovers.plan(view);
             batch.extend(edits);
             let swaps = self.upkeep.scheduler.plan(view, &self.config);
             scheduled.extend(swaps.into_iter().map(|it| self.map.write_ahead_apart(it)));
             to_verify.into_iter().for_each(|group| self.order_verification(group));
         }
-        batch.extend(self.upkeep.sweeper.plan(View {
-            now,
-            map: &self.map,
-            fleet: &self.fleet,
-            since: None,
-        }));
+        batch.extend(self.upkeep.sweeper.plan(View::new(now, &self.map, &self.fleet)));
         if now >= self.upkeep.election_at
             && !self.map.groups.is_empty()
             && let age = self.electorates_age(now)
@@ -191,12 +208,12 @@ impl Manager {
     }
 
     fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (mut batch, mut shared) =
-            (Vec::new(), rebuild::Batch::new(view, self.managers_run_since(now)));
+        let view = View::new(now, &self.map, &self.fleet);
+        let (mut batch, mut shared) = (Vec::new(), BTreeMap::new());
         if now < self.upkeep.review_at {
             return batch;
         }
+        let managers_run_since = self.managers_run_since(now);
         // A change to any one group fails their whole swap. So those that have changed since the last
         // plan go after the others, or one that kept changing would hold up every rebuild.
         let (mut steady, mut changed) = (Vec::new(), Vec::new());
@@ -212,7 +229,10 @@ impl Manager {
         for _ in 0..last_plan.len() + BATCH {
             let Some(id) = planned.next().or_else(|| self.upkeep.agenda.pop()) else { break };
             let Some(group) = self.map.groups.get(&id) else { continue };
-            let next = rebuild::review(view, &self.config, group, &mut shared);
+            let view = view.of_pool(*group.pool);
+            let shared = shared.entry(*group.pool);
+            let shared = shared.or_insert_with(|| rebuild::Batch::new(view, managers_run_since));
+            let next = rebuild::review(view, &self.config, group, shared);
             self.upkeep.agenda.note_review(id, group.config, next.is_none());
             if next.as_ref().is_some_and(|it| is_elective(group, it) && can_wait(view, group)) {
                 // Its next report puts it back on the agenda.
@@ -268,15 +288,19 @@ impl Manager {
 
     /// Goes round all the groups, a few at a time. Nothing reports a standby that has become unfit.
     fn plan_standbys(&mut self, now: Time) -> Vec<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+        let view = View::new(now, &self.map, &self.fleet);
         let (first, due) = self.upkeep.next_standbys;
-        let quiet = (now - self.upkeep.drive_added_at).min(view.listened_for());
-        if now < due || quiet < self.config.settle || !self.upkeep.pace.allows_tidying() {
+        let is_quiet = |it: &Growth| it.quiet_for(view) >= self.config.settle;
+        let pools = &self.upkeep.pools;
+        if now < due || !pools.values().any(is_quiet) || !self.upkeep.pace.allows_tidying() {
             return Vec::new();
         }
         let mut groups = self.map.groups.range(first..).map(|(_, group)| group);
         let (mut batch, mut candidates) = (Vec::new(), Candidates::new(view));
         for group in groups.by_ref().take(STANDBYS_AT_ONCE).filter(|it| view.is_serving(it)) {
+            if !pools.get(&group.pool).is_some_and(is_quiet) {
+                continue;
+            }
             let standbys = candidates.standbys_for(&self.config, group);
             if standbys == group.standbys {
                 continue;
@@ -294,25 +318,28 @@ impl Manager {
     }
 
     /// Begins moves, or decides that it is time to found groups.
-    fn survey(&mut self, now: Time) -> Option<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (upkeep, settle) = (&mut self.upkeep, self.config.settle);
-        let quiet = (now - upkeep.drive_added_at).min(view.listened_for());
-        if now < upkeep.survey_at || quiet < settle {
+    fn survey(&mut self, now: Time, pool: PoolId) -> Option<Edit> {
+        let view = View::new(now, &self.map, &self.fleet).of_pool(pool);
+        let (upkeep, pace) = (self.upkeep.pools.get_mut(&pool)?, &self.upkeep.pace);
+        let (quiet, settle) = (upkeep.quiet_for(view), self.config.settle);
+        if now < upkeep.survey_at {
+            return None;
+        } else if quiet < settle {
+            // Another pool is due before it now.
+            upkeep.survey_at = now;
             return None;
         }
-        let need = self.looks.need(now, &self.map)?;
+        let need = self.looks.need(now, &self.map, pool)?;
         upkeep.survey_at = now + settle;
         let is_paused = self.map.notices.balancer_paused;
         let rest = settle.max(SURVEY_PERIOD_PER_GROUP * self.map.groups.len() as u32);
         match need {
-            Need::Drain(_) if upkeep.pace.room() == 0 => {}
+            Need::Drain(_) if pace.room() == 0 => {}
             Need::Drain(groups) => return Some(begin_moves(&self.map, groups)),
             Need::Even(_) if is_paused => upkeep.survey_at = now + rest,
             Need::Even(groups) => {
                 let since = *upkeep.uneven_since.get_or_insert(now);
-                let is_due =
-                    now - since >= self.config.balance_after && upkeep.pace.allows_tidying();
+                let is_due = now - since >= self.config.balance_after && pace.allows_tidying();
                 return is_due.then(|| begin_moves(&self.map, groups));
             }
             Need::Found if quiet >= settle * PATIENCE || !awaits_a_drive(view) => {
@@ -326,9 +353,10 @@ impl Manager {
 
     /// In one swap. Each group's place depends on those before it, so parts of two managers' plans would
     /// not add up to an even whole. Nor would a plan that leaves out drives which are silent for a moment.
-    fn plan_founding(&mut self, now: Time) -> Option<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (up, founding) = (drives_up(view), self.upkeep.founding.as_mut()?);
+    fn plan_founding(&mut self, now: Time, pool: PoolId) -> Option<Edit> {
+        let view = View::new(now, &self.map, &self.fleet).of_pool(pool);
+        let growth = self.upkeep.pools.get_mut(&pool)?;
+        let (up, founding) = (drives_up(view), growth.founding.as_mut()?);
         if up < founding.drives_up && now - founding.complete_at < self.config.settle * PATIENCE {
             return None;
         }
@@ -340,7 +368,7 @@ impl Manager {
         Candidates::new(view).name_for_new(&self.config, &mut batch);
         match batch.first() {
             Some(first) => tracing::info!("founding {} groups from {}", batch.len(), first.id),
-            None => self.upkeep.founding = None,
+            None => growth.founding = None,
         }
         let groups = batch.into_iter().map(|group| self.map.put(Record::Group(group)));
         let founding = groups.reduce(Edit::and)?;
@@ -349,17 +377,17 @@ impl Manager {
 }
 
 fn drives_up(view: View) -> usize {
-    view.map.drives.keys().filter(|&&drive| view.is_up(drive)).count()
+    view.drives().filter(|it| view.is_up(it.0)).count()
 }
 
 /// A drive that has just enrolled may not have reported yet.
 fn awaits_a_drive(view: View) -> bool {
-    let is_awaited = |&drive: &_| {
+    let is_awaited = |(drive, _)| {
         view.map.load(drive) == 0
             && view.map.duty(drive) == Duty::InService
             && matches!(view.condition(drive), DriveCondition::Starting | DriveCondition::Silent)
     };
-    view.starting_bays().next().is_some() || view.map.drives.keys().any(is_awaited)
+    view.reported_bays().any(|it| it.state == DriveState::Starting) || view.drives().any(is_awaited)
 }
 
 /// Whether it serves, and is neither short of a copy nor about to be.

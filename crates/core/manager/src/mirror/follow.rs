@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::UnknownVersion;
-use holdfast_map::{GroupRecord, LaneId, MapVersion};
+use holdfast_map::{GroupRecord, LaneId, MapVersion, PoolId};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::LayerTask;
 
@@ -29,7 +29,8 @@ pub struct News {
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
     pub scrub: bool,
     pub announcement: bool,
-    pub drive_added: bool,
+    /// Those that are new, or have a new drive.
+    pub pools_grown: BTreeSet<PoolId>,
     pub group_founded: bool,
     pub notices: bool,
     pub groups_changed: usize,
@@ -194,6 +195,7 @@ impl Mirror {
             Key::Writer(id) => self.versions.remove(id),
             Key::Volume(id) => self.remove_volume(id),
             Key::Project(slot) => drop(self.projects.remove(&slot)),
+            Key::Pool(id) => drop(self.pool_records.remove(&id)),
             Key::Intent(subject) => {
                 self.accounts.strike_intent(subject);
                 self.remove_intent(subject, modified)
@@ -249,6 +251,10 @@ impl Mirror {
             Record::Announcement => self.news.announcement = true,
             Record::Project(it) => drop(self.projects.insert(ProjectRecord::slot(&it.name), it)),
             Record::ActiveRelease(release) => self.active_release = release,
+            Record::Pool(pool) => {
+                self.news.pools_grown.insert(pool.id());
+                self.pool_records.insert(pool.id(), pool);
+            }
             Record::Tally(_) => {}
             Record::Intent(intent) => {
                 self.charge_intent(&intent);
@@ -258,11 +264,14 @@ impl Mirror {
     }
 
     fn insert_drive(&mut self, id: DriveId, drive: DriveRecord) {
-        let moves = drive.moves;
-        let from = self.server_of(id);
+        let (moves, pool) = (drive.moves, *drive.pool);
+        let (from, old_pool) = (self.server_of(id), self.pool_of_drive(id));
+        if old_pool != Some(pool) {
+            self.pools.move_drive(id, old_pool, pool);
+        }
         self.placements.move_drive(id, from, drive.shard.server);
         match self.drives.insert(id, drive) {
-            None => self.news.drive_added = true,
+            None => _ = self.news.pools_grown.insert(pool),
             Some(old) if old.moves != moves => {
                 for group in self.groups_listing(id).collect::<Vec<_>>() {
                     self.news.routes.extend(self.groups[&group].drives().map(|it| (it, group)));
@@ -287,6 +296,11 @@ impl Mirror {
         }
         self.permits_from = self.permits_from.max(group.permits_from());
         self.placements.change_group(old, &group);
+        let old_pool = old.map(|it| *it.pool);
+        if old_pool != Some(*group.pool) {
+            self.pools.move_group(id, old_pool, *group.pool);
+            self.provisions.enter(id, *group.pool);
+        }
         self.news.elective_changes += usize::from(old.is_some_and(|it| is_elective(it, &group)));
         let members = old.iter().flat_map(|old| &old.members).chain(&group.members);
         self.news.routes.extend(members.map(|member| (member.drive, id)));
@@ -303,10 +317,7 @@ impl Mirror {
         self.groups.insert(id, group);
         self.summarise(id);
         self.news.groups_changed += 1;
-        if is_new {
-            self.news.group_founded = true;
-            self.provisions.found(id);
-        }
+        self.news.group_founded |= is_new;
     }
 
     fn insert_gateway(&mut self, gateway: GatewayRecord) {

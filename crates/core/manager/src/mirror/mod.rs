@@ -23,6 +23,7 @@ mod orphans;
 mod outcomes;
 mod permits;
 mod placements;
+mod pools;
 mod premises;
 mod projects;
 mod provisions;
@@ -43,7 +44,7 @@ use std::ops::Bound;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::Release;
-use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site, Start};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, PoolId, RackId, Route, Site, Start};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{LayerTask, PostedDeletes, Purge};
 use holdfast_wire::notice::Serial;
@@ -62,8 +63,9 @@ pub use intents::{Intent, Locked, Parcel, SAVED_IN, check_format, quorum, read_e
 pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use orphans::{OrphanList, Orphans};
+pub use pools::PoolRecord;
 pub use projects::{ProjectRecord, Tenancy};
-pub use provisions::Provision;
+pub use provisions::{Provision, Ranking};
 pub use records::{
     Doubt, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
     TenureRecord, UNFINISHED, VolumeRecord,
@@ -73,7 +75,7 @@ pub use trash::{TrashId, Trashed};
 pub use unfinished::{IMPORTING, MIXED_LABEL, MIXTURE, is_an_old_filler};
 pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};
 
-use self::table::Table;
+pub use self::table::Table;
 use crate::etcd::{Change, Revision};
 use crate::lending::{Lent, LentMap};
 
@@ -126,6 +128,8 @@ pub struct Mirror {
     pub served: Lent<served::Served>,
     volumes_by_name: Lent<BTreeMap<String, VolumeId>>,
     volumes_by_birth: Lent<BTreeSet<(Birth, VolumeId)>>,
+    pub pools: Lent<pools::Pools>,
+    pool_records: BTreeMap<PoolId, PoolRecord>,
     /// Those that have neither started since release 1 nor been removed.
     pub old_gateways: BTreeSet<GatewayId>,
     deposed_by_gateway: BTreeSet<(GatewayId, VolumeId)>,
@@ -266,6 +270,7 @@ impl Mirror {
             Key::Purge(id) => Record::Purge(id, self.purges[&id].clone()),
             Key::Deleted(share) => Record::Deleted(share, self.deleted[&share].clone()),
             Key::Project(slot) => Record::Project(self.projects[&slot].clone()),
+            Key::Pool(id) => Record::Pool(self.pool_records[&id].clone()),
             Key::Tally(slot) => Record::Tally(slot),
             Key::LastVolume => Record::LastVolume(self.last_volume),
             Key::ActiveRelease => Record::ActiveRelease(self.active_release),

@@ -1,22 +1,37 @@
 //! The bytes of volumes that each group would hold if they were written in full.
 //!
-//! Invariant: each group that has a figure is ranked by it, once, and has one place on the ring.
+//! Invariant: each group that has a figure is ranked by it, once, among those of its pool. Each that is in the map
+//! has one place on its pool's ring.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::GroupId;
+use holdfast_map::PoolId;
 use rustc_hash::FxHashMap;
 
 use super::shuffle;
 
 #[derive(Clone, Default)]
 pub struct Provisions {
-    bytes: FxHashMap<GroupId, u64>,
+    groups: FxHashMap<GroupId, Figure>,
+    pools: BTreeMap<PoolId, Ranking>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Figure {
+    pool: PoolId,
+    bytes: u64,
+    /// Each is one volume's part in the group.
+    shares: u64,
+}
+
+/// Of one pool.
+#[derive(Clone, Default)]
+pub struct Ranking {
     ranked: BTreeSet<Provision>,
     /// By a hash, so that new groups change little of what follows any point.
     ring: BTreeSet<(u64, GroupId)>,
     total_bytes: u128,
-    /// Each is one volume's part in one group.
     shares: u64,
 }
 
@@ -34,11 +49,7 @@ impl Provision {
     }
 }
 
-impl Provisions {
-    pub fn of(&self, group: GroupId) -> u64 {
-        self.bytes.get(&group).copied().unwrap_or(0)
-    }
-
+impl Ranking {
     pub fn emptiest(&self) -> impl Iterator<Item = Provision> {
         self.ranked.iter().copied()
     }
@@ -50,32 +61,65 @@ impl Provisions {
     }
 
     pub fn mean_of_a_group(&self) -> u64 {
-        (self.total_bytes / self.bytes.len().max(1) as u128) as u64
+        (self.total_bytes / self.ranked.len().max(1) as u128) as u64
     }
 
     pub fn mean_share(&self) -> Option<u64> {
         self.total_bytes.checked_div(self.shares.into()).map(|it| it as u64)
     }
+}
 
-    pub(super) fn found(&mut self, group: GroupId) {
-        self.change(group, |bytes| bytes);
-        self.ring.insert((shuffle(group.0.into(), u64::MAX), group));
+impl Provisions {
+    pub fn of(&self, group: GroupId) -> u64 {
+        self.figure(group).bytes
+    }
+
+    pub(super) fn pool_of(&self, group: GroupId) -> PoolId {
+        self.figure(group).pool
+    }
+
+    pub fn of_pool(&self, pool: PoolId) -> u64 {
+        self.ranking(pool).total_bytes.try_into().unwrap_or(u64::MAX)
+    }
+
+    pub fn ranking(&self, pool: PoolId) -> &Ranking {
+        static EMPTY: Ranking =
+            Ranking { ranked: BTreeSet::new(), ring: BTreeSet::new(), total_bytes: 0, shares: 0 };
+        self.pools.get(&pool).unwrap_or(&EMPTY)
+    }
+
+    /// The group is new, or has changed pools.
+    pub(super) fn enter(&mut self, group: GroupId, pool: PoolId) {
+        let (old, place) = (self.figure(group), (shuffle(group.0.into(), u64::MAX), group));
+        self.pools.entry(old.pool).or_default().ring.remove(&place);
+        self.pools.entry(pool).or_default().ring.insert(place);
+        self.set(group, Figure { pool, ..old });
     }
 
     pub(super) fn add(&mut self, group: GroupId, share: u64) {
-        self.change(group, |bytes| bytes + share);
-        (self.total_bytes, self.shares) = (self.total_bytes + u128::from(share), self.shares + 1);
+        let old = self.figure(group);
+        self.set(group, Figure { bytes: old.bytes + share, shares: old.shares + 1, ..old });
     }
 
     pub(super) fn remove(&mut self, group: GroupId, share: u64) {
-        self.change(group, |bytes| bytes - share);
-        (self.total_bytes, self.shares) = (self.total_bytes - u128::from(share), self.shares - 1);
+        let old = self.figure(group);
+        self.set(group, Figure { bytes: old.bytes - share, shares: old.shares - 1, ..old });
     }
 
-    fn change(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
-        let bytes = self.bytes.entry(group).or_default();
-        self.ranked.remove(&Provision::new(group, *bytes));
-        *bytes = change(*bytes);
-        self.ranked.insert(Provision::new(group, *bytes));
+    fn figure(&self, group: GroupId) -> Figure {
+        self.groups.get(&group).copied().unwrap_or_default()
+    }
+
+    fn set(&mut self, group: GroupId, new: Figure) {
+        if let Some(old) = self.groups.insert(group, new) {
+            let pool = self.pools.entry(old.pool).or_default();
+            pool.ranked.remove(&Provision::new(group, old.bytes));
+            pool.total_bytes -= u128::from(old.bytes);
+            pool.shares -= old.shares;
+        }
+        let pool = self.pools.entry(new.pool).or_default();
+        pool.ranked.insert(Provision::new(group, new.bytes));
+        pool.total_bytes += u128::from(new.bytes);
+        pool.shares += new.shares;
     }
 }

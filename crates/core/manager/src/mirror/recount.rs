@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::placements::Placements;
+use super::pools::Pools;
 use super::served::Served;
 use super::{Key, Leftovers, Mirror};
 
@@ -20,6 +21,10 @@ impl Mirror {
         }
         self.groups.values().for_each(|group| placements.change_group(None, group));
         assert_eq!(*self.placements, placements);
+        let mut pools = Pools::default();
+        self.drives.iter().for_each(|(&id, it)| pools.move_drive(id, None, *it.pool));
+        self.groups.iter().for_each(|(&id, it)| pools.move_group(id, None, *it.pool));
+        assert_eq!(*self.pools, pools);
         let irregular = self.groups.values().filter(|it| !self.is_regular(it));
         assert!(self.summaries.irregular().eq(irregular.map(|it| it.id)));
         let unsettled = self.volumes.values().filter(|it| it.history.leftovers != Leftovers::None);

@@ -32,6 +32,7 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::Volume(volume) => is_sound_volume(volume, keys),
         Record::Purge(_, purge) => all_exist(&purge.groups, keys),
         Record::Deleted(..) | Record::Project(_) | Record::Tally(_) => true,
+        Record::Pool(_) => true,
         Record::ActiveRelease(release) => *release > holdfast_format::Release::ONE,
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
         Record::RevisionBase(revision) | Record::Horizon(revision) => *revision < MOST_COUNTED,

@@ -32,6 +32,7 @@ mod names;
 mod offers;
 mod old_maps;
 mod openings;
+mod pools;
 mod projects;
 mod rebuild;
 mod reconciliations;

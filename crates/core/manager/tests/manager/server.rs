@@ -48,6 +48,7 @@ pub struct Bay {
     pub is_duplicate: bool,
     pub starter: Starter,
     pub past: Past,
+    pub pool: &'static str,
     /// What it names in its reports.
     pub start: Start,
     pub map_versions: KnownVersions,
@@ -139,6 +140,7 @@ impl Bay {
             medium: Medium(0),
             is_duplicate: false,
             starter: Starter::default(),
+            pool: "",
             past: Past::default(),
             start: Start::UNNAMED,
             map_versions: KnownVersions::default(),
@@ -326,6 +328,7 @@ impl Server {
             is_duplicate: bay.is_duplicate,
             starter: bay.starter.into(),
             past: bay.past.into(),
+            pool: bay.pool.to_owned().into(),
             map_versions: bay.map_versions,
             nonce: bay.starts,
             server: self.name.clone(),

@@ -15,6 +15,7 @@ const CAPACITY: usize = 4096;
 
 pub type Reply = oneshot::Sender<Result<api::Response, api::Error>>;
 
+#[allow(clippy::large_enum_variant, reason = "each is taken soon, and the queue is short")]
 pub enum Input {
     Etcd(etcd::Event),
     /// What a peer answered to a question that was sent at `asked`.

@@ -37,13 +37,13 @@ pub struct Round<'a, 'b> {
 
 pub fn drain(scales: &mut Scales) -> Vec<GroupRecord> {
     let map = scales.view.map;
-    let leaving = map.drives.keys().filter(|&&drive| map.is_leaving(drive) && map.load(drive) > 0);
-    let mut leaving = leaving.peekable();
+    let leaving = scales.view.drives().map(|it| it.0);
+    let mut leaving = leaving.filter(|&it| map.is_leaving(it) && map.load(it) > 0).peekable();
     if leaving.peek().is_none() {
         return Vec::new();
     }
     let mut round = Round::new(scales);
-    for (&from, id) in leaving.flat_map(|from| map.groups_on(*from).map(move |id| (from, id))) {
+    for (from, id) in leaving.flat_map(|from| map.groups_on(from).map(move |id| (from, id))) {
         let group = &map.groups[&id];
         let measure = round.measure_for(group);
         if round.may_move(group, from)

@@ -70,6 +70,8 @@ pub fn kind_of(request: &Request) -> Option<u64> {
         | ShowMapRebuild
         | ShowUpgrade
         | FindToRemove { .. } => return None,
+        // They are about no volume.
+        Pool(_) => return None,
         // These are about drives and the map, and the servers here only pretend.
         RebuildMap(_)
         | ConfirmMap

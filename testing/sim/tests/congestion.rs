@@ -11,6 +11,12 @@ const OVERLOAD: Congestion = Congestion {
     each_machine: None,
     slow_rack: None,
     loss: 0.0,
+    round_trip: Duration::ZERO,
+    stolen: 0.0,
+    starved_machines: 0,
+    for_each_message: Duration::ZERO,
+    drive_requests: None,
+    site_returns: false,
     commits: 12_500,
     lasts: Duration::from_secs(3),
     cuts_a_server: false,
@@ -46,6 +52,16 @@ fn an_overloaded_fleet_slows_down_and_stays_whole() {
     let it = simulate(OVERLOAD);
     assert_stays_whole(&it);
     assert!(it.goodput > Some(0.75) && it.under_load.packets_lost == 0, "{it:?}");
+    // A volume's share is about one write a second.
+    assert!(it.longest_stall < Duration::from_secs(3), "{it:?}");
+    assert!(it.visitors_commit.is_some_and(|it| it < OVERLOAD.lasts), "{it:?}");
+}
+
+#[test]
+fn a_long_way_is_not_taken_for_a_full_one() {
+    let (round_trip, lasts) = (Duration::from_millis(80), Duration::from_secs(6));
+    let it = simulate(Congestion { shared: None, round_trip, commits: 2000, lasts, ..OVERLOAD });
+    assert!(it.proposals.is_empty() && it.commits > 10_000 && it.draining.seconds < 1.5, "{it:?}");
 }
 
 /// Even the gateways' first requests overflow the queue, and connections break.

@@ -5,6 +5,7 @@
 mod allowance;
 mod baseline;
 mod crowd;
+mod distance;
 mod funnel;
 mod line;
 mod rivals;

@@ -141,11 +141,7 @@ impl<'a> Story<'a> {
 
         self.stretch("everything dark", |story| {
             story.cut(|_| true);
-            let now = story.world.now - Default::default();
-            let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
-            let outages: Vec<_> = story.guests().map(begin).collect();
-            story.world.run_for(millis(2500));
-            story.guests().zip(outages).for_each(|(guest, id)| guest.history.outage_ended(id));
+            story.stay_dark();
             Ok(())
         })?;
         let returned = self.world.now;
@@ -290,6 +286,15 @@ impl<'a> Story<'a> {
         victims.retain(|&pid| self.world.processes[pid].rack.is_some_and(&picks));
         self.lost_from_caches +=
             victims.into_iter().map(|pid| self.world.cut_power(pid)).sum::<u64>();
+    }
+
+    /// The guests are told that nothing may succeed meanwhile.
+    fn stay_dark(&mut self) {
+        let now = self.world.now - Default::default();
+        let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
+        let outages: Vec<_> = self.guests().map(begin).collect();
+        self.world.run_for(millis(2500));
+        self.guests().zip(outages).for_each(|(guest, id)| guest.history.outage_ended(id));
     }
 
     /// Of 50 to 500 GB.

@@ -35,9 +35,13 @@ type Way = (Pid, Pid);
 
 #[derive(Default)]
 pub struct Tcp {
+    /// Until then, messages take one step and no room.
+    pub is_modelled: bool,
     pub queues: Vec<Queue>,
     /// The chance that a packet is lost even though there is room for it.
     pub loss: f64,
+    /// What a packet takes besides its time in queues.
+    pub one_way: Duration,
     flows: FxHashMap<Way, Flow>,
     /// Those that have been given messages in this step.
     written: Vec<Way>,
@@ -89,7 +93,7 @@ impl World {
         message: Message,
         bytes: u64,
     ) {
-        let Tcp { flows, written, flows_begun, .. } = &mut self.tcp;
+        let Tcp { flows, written, flows_begun, one_way, .. } = &mut self.tcp;
         if is_new || flows.get(&way).is_none_or(|it| it.connection != connection) {
             *flows_begun += 1;
             let handshake = HANDSHAKE_BYTES.iter().filter(|_| is_new);
@@ -104,7 +108,7 @@ impl World {
                 unacknowledged: 0,
                 window: FIRST_WINDOW,
                 halved_at: self.now,
-                round_trip: STEP * 2,
+                round_trip: (STEP + *one_way) * 2,
                 acknowledged_at: Time(0),
             };
             flows.insert(way, flow);
@@ -176,12 +180,13 @@ impl World {
         self.costs.packets += packets;
         self.costs.wire_bytes += bytes;
         let passed = queues.iter().map(|&it| self.tcp.queues[it].pass(now, packets, bytes)).max();
-        Some(passed.unwrap_or(now))
+        Some(passed.unwrap_or(now) + self.tcp.one_way + self.processes[way.0].limp.delay)
     }
 
     pub(super) fn handle_tcp(&mut self, TcpEvent { way, flow: id, segment, what }: TcpEvent) {
         let (now, queues) = (self.now, self.queues_on(way));
         let delay = queues.iter().map(|&it| self.tcp.queues[it].delay(now)).max().unwrap_or(STEP);
+        let delay = delay + self.tcp.one_way;
         let Some(flow) = self.tcp.flows.get_mut(&way).filter(|it| it.id == id) else { return };
         let position = segment.saturating_sub(flow.delivered) as usize;
         match what {

@@ -268,6 +268,7 @@ impl Lane {
     fn set_time(&mut self, now: Time) {
         let due = self.cx.timers.next_alarm().map_or(now, |at| at.max(self.cx.now));
         self.cx.routes.lag.note_own_delay(now, now - due);
+        self.cx.scheduler.note_own_delay(now, now - due);
         self.cx.now = now;
     }
 

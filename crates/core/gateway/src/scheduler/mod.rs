@@ -9,6 +9,7 @@
 
 mod overload;
 mod path;
+mod throat;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,15 +22,16 @@ use rustc_hash::FxHashMap;
 use crate::config::Fairness;
 use crate::flow::{Class, Conditions};
 use crate::timers::RouteUser;
-use overload::Overload;
 use path::Path;
+use throat::Throat;
 
 /// Prompt work yields only to a longer queue than the rest does, in whatever lane that is.
 const PROMPT_QUEUE: Duration = Duration::from_millis(40);
-/// What the funnels allow for each round trip. A write or a check makes two.
-const COMMON_QUEUE: Duration = Duration::from_millis(25);
-/// What a funnel lets out however late every answer is.
-const LEAST_FUNNEL: u32 = cost_of(1);
+/// A lane that is later than this has been stopped, and is not merely busy.
+const LEAST_STOP: Duration = Duration::from_millis(10);
+/// What a lane's links are guaranteed between them. As many lanes meet at a shard as a lane has links, so its
+/// queue is about that long at worst.
+const LINKS_GUARANTEE: f32 = 512.0;
 /// A check has no data, and needs no drive.
 const CHECK_COST: u32 = 1;
 /// Where answers usually take longer than this, the same rate keeps more work outstanding.
@@ -46,8 +48,8 @@ const MOST_GROWTH: f32 = 4.0;
 const MOST_TYPICAL: u32 = cost_of(8);
 /// Busy work is guaranteed this many times what bulk work is.
 const BUSY_WINDOWS: u32 = 4;
-/// In a line, other work is charged this many times what prompt work is, and background work so many times more again.
-const PRICE: u32 = 4;
+/// In a line, background work is charged this many times its cost.
+const BACKGROUND_PRICE: u32 = 4;
 /// Smaller pieces would cost the servers more than they spare other tenants.
 const LEAST_PIECE_BLOCKS: u32 = 16;
 
@@ -78,6 +80,8 @@ pub struct Ticket {
     shard: ShardId,
     direction: Direction,
     sent_at: Time,
+    /// [`Scheduler::stopped`] as it was then.
+    stopped: Duration,
     class: Class,
     cost: u32,
     rank: Option<Rank>,
@@ -125,13 +129,18 @@ struct Gate {
 struct Link {
     gates: [[Gate; 2]; 3],
     paths: [Path; 2],
+    /// When the latest message that has been answered left.
+    answered: [Time; 2],
     /// What the shard last said of them.
     rivals: u8,
 }
 
 pub struct Scheduler {
     rules: Fairness,
-    funnels: [(Funnel, Line<VolumeId, RouteUser>); 2],
+    /// For how long the lane has been kept from running, in all, and when that last ended. Answers lay unread meanwhile.
+    stopped: Duration,
+    resumed: Time,
+    throats: [Throat; 2],
     busy: [Gate; 2],
     bulk: [Gate; 2],
     /// Until the drives have done.
@@ -139,7 +148,6 @@ pub struct Scheduler {
     /// The mean of the last dozen or so of those that were no bulk work, with whatever queue they met.
     latest: [Duration; 2],
     links: FxHashMap<ShardId, Link>,
-    overloads: [Overload; 2],
     /// The gates whose lines are not empty.
     contended: BTreeSet<GateId>,
     /// Who may send one message past the lines.
@@ -159,12 +167,13 @@ impl Scheduler {
     pub fn new(rules: Fairness) -> Self {
         Self {
             rules,
-            funnels: [(); 2].map(|()| (Funnel::new(rules.first_funnel), Line::default())),
+            stopped: Duration::ZERO,
+            resumed: Time(0),
+            throats: [1, 2].map(|round_trips| Throat::new(round_trips, rules.first_funnel)),
             busy: Gate::pair(rules.bulk_window * BUSY_WINDOWS),
             bulk: Gate::pair(rules.bulk_window),
             baselines: Default::default(),
             latest: Default::default(),
-            overloads: Default::default(),
             links: FxHashMap::default(),
             contended: BTreeSet::new(),
             called: None,
@@ -175,7 +184,12 @@ impl Scheduler {
 
     fn link(&mut self, shard: ShardId) -> &mut Link {
         let pair = |halves| Gate::pair(halves * self.rules.first_window / 2);
-        let new = || Link { gates: [3, 2, 2].map(pair), paths: Default::default(), rivals: 0 };
+        let new = || Link {
+            gates: [3, 2, 2].map(pair),
+            paths: Default::default(),
+            answered: Default::default(),
+            rivals: 0,
+        };
         self.links.entry(shard).or_insert_with(new)
     }
 
@@ -191,18 +205,18 @@ impl Scheduler {
 
     fn line(&mut self, id: GateId) -> &mut Line<VolumeId, RouteUser> {
         match id {
-            (Place::Funnel, direction) => &mut self.funnels[direction as usize].1,
+            (Place::Funnel, direction) => &mut self.throats[direction as usize].line,
             _ => &mut self.gate(id).line,
         }
     }
 
     fn funnel(&mut self, direction: Direction) -> &mut Funnel {
-        &mut self.funnels[direction as usize].0
+        &mut self.throats[direction as usize].funnel
     }
 
     fn opens_at(&self, (place, direction): GateId) -> Time {
         let gates = match place {
-            Place::Funnel => return self.funnels[direction as usize].0.opens_at(),
+            Place::Funnel => return self.throats[direction as usize].funnel.opens_at(),
             Place::Link(shard, tier) => &self.links[&shard].gates[tier as usize],
             Place::Busy => &self.busy,
             Place::Bulk => &self.bulk,
@@ -226,6 +240,13 @@ impl Scheduler {
         let own = &self.baselines[direction as usize];
         let spread = if direction == Direction::Read { spreads.min() } else { own.spread() };
         own.quickest() + spread.unwrap_or_default()
+    }
+
+    /// The lane has woken so much later than it meant to.
+    pub fn note_own_delay(&mut self, now: Time, delay: Duration) {
+        if delay > LEAST_STOP {
+            (self.stopped, self.resumed) = (self.stopped + delay, now);
+        }
     }
 
     pub fn note_light(&mut self, now: Time, volume: VolumeId) {
@@ -257,7 +278,8 @@ impl Scheduler {
         Conditions {
             leeway: self.rules.leeway * self.slowness(direction),
             busy_leeway: self.rules.leeway * self.present_slowness(direction),
-            is_congested: link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
+            is_congested: self.throats[direction as usize].is_congested(now)
+                || link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
             is_committing: false,
             unsaved: 0,
         }
@@ -270,7 +292,7 @@ impl Scheduler {
 
     pub fn holds_back_writes_of(&self, volume: VolumeId) -> bool {
         let write = Direction::Write as usize;
-        self.bulk[write].line.has(volume) || self.funnels[write].1.has(volume)
+        self.bulk[write].line.has(volume) || self.throats[write].line.has(volume)
     }
 
     /// The size to which bulk work is cut, so that several pieces fit its narrowest gate.
@@ -284,7 +306,7 @@ impl Scheduler {
         let mut size = link.map_or(self.rules.first_window, |it| {
             it.gates[Tier::Bulk as usize][direction as usize].window.size()
         });
-        size = size.min(self.funnels[direction as usize].0.window().size());
+        size = size.min(self.throats[direction as usize].funnel.window().size());
         if self.is_crowded(now, volume, shard) {
             size = size.min(self.bulk_window(direction) / 2);
         }
@@ -298,12 +320,10 @@ impl Scheduler {
         let link = Place::Link(shard, Tier::of(class));
         let lane = Some(if class == Class::Busy { Place::Busy } else { Place::Bulk })
             .filter(|_| class >= Class::Busy && self.is_crowded(now, volume, Some(shard)));
-        let needed = [link].into_iter().chain(lane).chain([Place::Funnel]);
-        let price = match class {
-            Class::Prompt { .. } => 1,
-            Class::Background => PRICE * PRICE,
-            _ => PRICE,
-        };
+        let goes_by =
+            class.is_prompt() && self.throats[direction as usize].lets_prompt_work_by(now);
+        let needed = [link].into_iter().chain(lane).chain((!goes_by).then_some(Place::Funnel));
+        let price = if class == Class::Background { BACKGROUND_PRICE } else { 1 };
         self.link(shard);
         if !self.admit(now, needed.map(|it| (it, direction)), (volume, sender, since), cost * price)
         {
@@ -314,7 +334,7 @@ impl Scheduler {
         }
         let lane = lane.map(|it| (it, self.gate((it, direction)).window.take(now, cost)));
         let funnel = self.funnel(direction);
-        let rank = Some(funnel.take(now, cost));
+        let rank = (!goes_by).then(|| funnel.take(now, cost));
         let is_filling = |it: &Window| it.in_flight() > it.size() / 2;
         let is_funnel_filling = is_filling(funnel.window());
         let gate = self.gate((link, direction));
@@ -326,6 +346,7 @@ impl Scheduler {
             shard,
             direction,
             sent_at: now,
+            stopped: self.stopped,
             class,
             cost,
             rank,
@@ -345,15 +366,12 @@ impl Scheduler {
     /// `took` is `None` if the check will not be answered.
     pub fn finish_check(&mut self, now: Time, rank: Rank, took: Option<Duration>) {
         match took {
-            Some(took) => self.time_funnel(now, Direction::Write, rank, took),
+            Some(took) if now - self.resumed < took => {
+                _ = self.funnel(Direction::Write).pass(now, rank)
+            }
+            Some(took) => self.throats[Direction::Write as usize].note_answer(now, rank, took),
             None => self.funnel(Direction::Write).cancel(now, rank),
         }
-    }
-
-    fn time_funnel(&mut self, now: Time, direction: Direction, rank: Rank, took: Duration) {
-        let allowed = if direction == Direction::Write { COMMON_QUEUE * 2 } else { COMMON_QUEUE };
-        let terms = Terms { allowed, least: LEAST_FUNNEL as f32, most: f32::MAX };
-        self.funnel(direction).finish(now, rank, took, terms);
     }
 
     /// Whether it may pass all these gates. If not, it stands in the line of the first that refuses.
@@ -385,45 +403,48 @@ impl Scheduler {
         let Some(ticket) = ticket else { return };
         let Some((place, turn)) = ticket.link.take() else { return };
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
-        let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
-        ticket
-            .rank
-            .take()
-            .into_iter()
-            .for_each(|it| self.time_funnel(now, ticket.direction, it, took));
-        let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
-        let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
-        let overload = &mut self.overloads[ticket.direction as usize];
-        let paths = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths;
-        let path = &mut paths[ticket.direction as usize];
-        path.note_answer(now, took, overload.is_held(now));
+        let elsewhere = in_store.min(PROMPT_QUEUE * 2) + (self.stopped - ticket.stopped);
+        let took = (now - ticket.sent_at).saturating_sub(elsewhere);
+        let way = ticket.direction as usize;
+        let throat = &mut self.throats[way];
+        ticket.rank.take().into_iter().for_each(|it| throat.note_answer(now, it, took));
         if Tier::of(ticket.class) == Tier::Awaited {
-            overload.note_answer(
-                now,
-                ticket.cost,
-                path.long_queue_has_lasted(now, took),
-                is_waiting,
-            );
+            throat.note_carried(now, ticket.cost, took);
         }
-        // Very many links may share one wire, so the rest is guaranteed under one small request.
-        let allowed = path.allowed_queue(now, is_crowded && overload.is_held(now));
-        let (queue, requests) = match Tier::of(ticket.class) {
-            Tier::Prompt => (PROMPT_QUEUE, 1.0),
-            // Floods alone may have the longer queue, in which their requests make larger batches.
-            Tier::Bulk if is_crowded => (allowed / 2, 0.25),
-            Tier::Awaited if overload.is_futile(now) => (allowed, 2.0),
-            _ => (allowed, 0.25),
-        };
-        let least = requests * cost_of(1) as f32;
-        let mut allowed = path.distance() + queue;
-        // Scans that are a lane's only reads take their own queue for distance. Its commits know better.
-        let writes = &paths[Direction::Write as usize];
-        if ticket.class >= Class::Bulk && is_crowded && writes.is_congested(now) {
-            let is_held = self.overloads[Direction::Write as usize].is_held(now);
-            allowed = allowed.min(writes.distance() + writes.allowed_queue(now, is_held) / 2);
+        let link = self.links.get_mut(&ticket.shard).expect("it has a gate");
+        link.paths[way].note_answer(now, took, throat.is_held(now));
+        link.answered[way] = link.answered[way].max(ticket.sent_at);
+        // One that a later message has overtaken waited for something of its own, such as a slow follower.
+        let is_overtaken = ticket.sent_at < link.answered[way];
+        let terms = self.terms_of_link(now, ticket);
+        let window = &mut self.gate((place, ticket.direction)).window;
+        match is_overtaken && Tier::of(ticket.class) != Tier::Bulk {
+            true => window.cancel(now, turn),
+            false => window.finish(now, turn, took, terms),
         }
-        let terms = Terms { allowed, least, most: f32::MAX };
-        self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
+    }
+
+    fn terms_of_link(&self, now: Time, ticket: &Ticket) -> Terms {
+        let (link, tier) = (&self.links[&ticket.shard], Tier::of(ticket.class));
+        let [(own, throat), (writes, writes_throat)] = [ticket.direction, Direction::Write]
+            .map(|it| (&link.paths[it as usize], &self.throats[it as usize]));
+        let is_crowded = self.crowd.is_present(now) || link.rivals > 0;
+        if tier == Tier::Bulk && is_crowded && throat.funnel.far().is_none() {
+            let half = |path: &Path, throat: &Throat| {
+                path.distance() + path.allowed_queue(now, throat.is_held(now)) / 2
+            };
+            let mut allowed = half(own, throat);
+            // Scans that are a lane's only reads take their own queue for distance. Its commits know better.
+            if writes.is_congested(now) {
+                allowed = allowed.min(half(writes, writes_throat));
+            }
+            // Very many links may share one wire, so it is guaranteed under one small request.
+            return Terms { allowed, least: 1.0, most: f32::MAX };
+        }
+        let queue = if tier == Tier::Prompt { PROMPT_QUEUE } else { own.allowed_queue(now, false) };
+        let allowed = (own.distance() + queue).max(throat.funnel.far().unwrap_or_default());
+        let least = (LINKS_GUARANTEE / self.links.len() as f32).max(cost_of(1) as f32);
+        Terms { allowed, least: least.min(self.rules.first_window as f32 / 2.0), most: f32::MAX }
     }
 
     pub fn finish_read(
@@ -433,9 +454,13 @@ impl Scheduler {
         in_store: Duration,
         blocks: &[Block],
     ) {
-        self.note_arrival(now, &mut ticket, in_store);
         let has_data =
             |it: &Block| matches!(&it.content, Content::Data { bytes, .. } if !bytes.is_empty());
+        if let Some(ticket) = ticket.as_mut().filter(|_| !blocks.iter().any(has_data)) {
+            ticket.rank.iter_mut().for_each(|it| it.refund(CHECK_COST));
+            ticket.link.iter_mut().for_each(|it| it.1.refund(CHECK_COST));
+        }
+        self.note_arrival(now, &mut ticket, in_store);
         // Holes are read without the drive, and would make it seem quicker than it is.
         match blocks.iter().any(has_data) {
             true => self.finish(now, ticket),

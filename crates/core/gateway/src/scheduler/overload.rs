@@ -1,4 +1,4 @@
-//! Whether a lane holds its links' queues short. It has one for each direction, since they may share one full wire.
+//! Whether a lane holds the queue that all its work meets short.
 //!
 //! Invariant: it does so only after a long queue has stood, and only while that costs little. A full
 //! wire carries as much with a short queue. A path that is slow for any other reason carries far less.
@@ -42,10 +42,6 @@ enum State {
 impl Overload {
     pub fn is_held(&self, now: Time) -> bool {
         matches!(self.state, State::Held { until, .. } if now < until)
-    }
-
-    pub fn is_futile(&self, now: Time) -> bool {
-        matches!(self.state, State::Futile { until } if now < until)
     }
 
     /// A long queue has `stood` so long on its path.

@@ -306,3 +306,16 @@ fn when_most_peers_are_late_a_dial_that_times_out_is_no_refusal() {
         assert!(!links.suspects(VICTIM));
     }
 }
+
+#[test]
+fn a_roll_call_asks_a_sample_of_a_large_fleet_and_still_tells_who_is_silent() {
+    let (mut watcher, timing) = (Watcher::new(), &Timing::default());
+    let others = Vec::from_iter((10..300).map(|server| shard(server, 0)));
+    for &other in &others {
+        watcher.links.watch_also(at(0), other, watcher.links.peers[&VICTIM].peer);
+        watcher.links.handle_pong(at(1000), other, at(1000), timing);
+    }
+    assert_eq!(watcher.time_to_give_up(&others, false), 80);
+    let asked = watcher.links.peers.values().filter(|it| it.pinged > at(1000)).count();
+    assert!((24..=26).contains(&asked), "{asked}");
+}

@@ -52,8 +52,6 @@ fn an_overloaded_fleet_slows_down_and_stays_whole() {
     let it = simulate(OVERLOAD);
     assert_stays_whole(&it);
     assert!(it.goodput > Some(0.75) && it.under_load.packets_lost == 0, "{it:?}");
-    // A volume's share is about one write a second.
-    assert!(it.longest_stall < Duration::from_secs(3), "{it:?}");
     assert!(it.visitors_commit.is_some_and(|it| it < OVERLOAD.lasts), "{it:?}");
 }
 

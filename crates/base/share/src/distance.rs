@@ -15,6 +15,8 @@ const STEADY_FOR: Duration = Duration::from_millis(600);
 const FEWEST_ANSWERS: u32 = 12;
 /// Of so many answers, one may take twice as long. More are a sign of lost packets.
 const FOR_EACH_STRAGGLER: u32 = 12;
+/// A window that is wider may just be finding its share of a full network.
+const NARROWEST: u32 = crate::cost_of(1) * 5 / 2;
 /// After a mistake it waits so long, and twice as long after each further one.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(64);
@@ -84,7 +86,8 @@ impl Distance {
             }
             State::Far(delay) => State::Far(delay.min(with_margin(latest))),
             State::Trying { delay, since, width: first, answers, stragglers } if is_like(delay) => {
-                let has_shown_it = width * 2 <= first || is_like(it.quickest);
+                let has_shown_it =
+                    (width * 2 <= first && width <= NARROWEST) || is_like(it.quickest);
                 let is_steady = now - since >= STEADY_FOR
                     && answers >= FEWEST_ANSWERS
                     && stragglers * FOR_EACH_STRAGGLER <= answers;

@@ -17,8 +17,6 @@ use crate::{Quickest, Terms, Turn, Window};
 /// A full funnel from which nothing returns lets one more message out after twice the last delay, and at least this.
 const SOONEST_SCOUT: Duration = Duration::from_micros(500);
 const FORGET_AFTER: Duration = Duration::from_secs(1);
-/// No path in a data centre is longer. So a queue that never drains is not taken for distance without a trial.
-pub const LONGEST_PATH: Duration = Duration::from_millis(20);
 
 /// A message's place in the order of leaving. Give it to [`Funnel::finish`], [`Funnel::pass`] or [`Funnel::cancel`].
 #[must_use]
@@ -140,7 +138,8 @@ impl Funnel {
         true
     }
 
-    /// It `took` so long on its way there and back. The terms allow a delay beyond the path's own.
+    /// It `took` so long on its way there and back. The terms allow nothing for the path: senders that
+    /// measured it differently would get very different shares.
     /// Returns whether no later one has been answered.
     pub fn finish(&mut self, now: Time, rank: Rank, took: Duration, terms: Terms) -> bool {
         let (sent, was_full) = ((rank.taken_at, rank.cost), self.window.is_full());
@@ -150,7 +149,7 @@ impl Funnel {
         }
         self.delay = if self.delay.is_zero() { took } else { (self.delay * 3 + took) / 4 };
         let (quickest, width) = (self.quickest.note(now, took), self.window.size());
-        let allowed = terms.allowed + quickest.min(LONGEST_PATH);
+        let allowed = terms.allowed;
         let (delay, is_narrow) = (self.delay, self.window.is_narrow());
         self.distance
             .consider(now, Finding { delay, quickest, allowed, width, is_narrow, was_full });

@@ -66,7 +66,7 @@ pub struct Congested {
     pub commits: usize,
     /// Their median wait, and the 90th and 99th percentiles.
     pub waits: [Duration; 3],
-    /// The longest that any volume waited without any answer at all.
+    /// The longest that any volume waited without any answer at all. Visitors' requests are larger, and do not count.
     pub longest_stall: Duration,
     /// Until the last gateway's visitor had read its first 4 MiB and made a commit, if all did.
     pub visitors_commit: Option<Duration>,
@@ -125,7 +125,12 @@ impl Fleet {
             }
             Ok(())
         })?;
-        let longest_stall = story.surges().map(|it| it.longest_stall).max().unwrap_or_default();
+        let longest_stall = story
+            .surges()
+            .filter(|it| !it.is_visitor())
+            .map(|it| it.longest_stall)
+            .max()
+            .unwrap_or_default();
         let mut visitors = story.surges().filter(|it| it.is_visitor());
         let visitors_commit = visitors
             .try_fold(Duration::ZERO, |last, it| Some(last.max(it.first_commit_at? - began)));

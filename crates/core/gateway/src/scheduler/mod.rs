@@ -48,8 +48,9 @@ const MOST_GROWTH: f32 = 4.0;
 const MOST_TYPICAL: u32 = cost_of(8);
 /// Busy work is guaranteed this many times what bulk work is.
 const BUSY_WINDOWS: u32 = 4;
-/// In a line, background work is charged this many times its cost.
-const BACKGROUND_PRICE: u32 = 4;
+/// In a line, work is charged this many times its cost. Background work is charged so many times more again, and
+/// prompt work only its cost while the queue is held short for it.
+const PRICE: u32 = 4;
 /// Smaller pieces would cost the servers more than they spare other tenants.
 const LEAST_PIECE_BLOCKS: u32 = 16;
 
@@ -323,7 +324,11 @@ impl Scheduler {
         let goes_by =
             class.is_prompt() && self.throats[direction as usize].lets_prompt_work_by(now);
         let needed = [link].into_iter().chain(lane).chain((!goes_by).then_some(Place::Funnel));
-        let price = if class == Class::Background { BACKGROUND_PRICE } else { 1 };
+        let price = match class {
+            Class::Prompt { .. } if self.throats[direction as usize].is_held(now) => 1,
+            Class::Background => PRICE * PRICE,
+            _ => PRICE,
+        };
         self.link(shard);
         if !self.admit(now, needed.map(|it| (it, direction)), (volume, sender, since), cost * price)
         {
@@ -359,7 +364,7 @@ impl Scheduler {
     /// The same for a check that no write has paid for. It passes only the funnel, before its volume's other work.
     pub fn try_check(&mut self, now: Time, volume: VolumeId, sender: RouteUser) -> Option<Rank> {
         let needed = [(Place::Funnel, Direction::Write)].into_iter();
-        let is_admitted = self.admit(now, needed, (volume, sender, Time(0)), cost_of(0));
+        let is_admitted = self.admit(now, needed, (volume, sender, Time(0)), cost_of(0) * PRICE);
         is_admitted.then(|| self.funnel(Direction::Write).take(now, CHECK_COST))
     }
 

@@ -9,7 +9,7 @@ use holdfast_block::Time;
 
 /// For how long a long queue stands before it is taken for an overload's, and for none of the gateways' making.
 const BEGINS_AFTER: Duration = Duration::from_millis(50);
-const DRAINS_WITHIN: Duration = Duration::from_secs(2);
+const DRAINS_WITHIN: Duration = Duration::from_millis(700);
 const RATE_OVER: Duration = Duration::from_millis(100);
 const PEAK_OVER: Duration = Duration::from_secs(2);
 const HELD_FOR: Duration = Duration::from_millis(400);

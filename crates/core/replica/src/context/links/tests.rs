@@ -1,3 +1,4 @@
+use holdfast_block::DriveId;
 use holdfast_map::ServerId;
 
 use super::*;

@@ -16,6 +16,7 @@ use crate::outbox::Outbox;
 use crate::parent_read::ParentRead;
 use crate::routes::Routes;
 use crate::scheduler::{Bid, Scheduler, Ticket};
+use crate::shared_word::SharedWord;
 use crate::timers::Timers;
 use crate::{Answer, Completion, Config, Error, Host};
 
@@ -27,6 +28,7 @@ pub struct Context {
     pub outbox: Outbox,
     pub scheduler: Scheduler,
     pub idle_checks: IdleChecks,
+    pub word: SharedWord,
     pub timers: Timers,
     pub completions: VecDeque<Completion>,
     /// The outcomes of visitors' requests, by tag.
@@ -90,6 +92,7 @@ rare_paths! {
     FloodRestrained => "gateway: flood held back for others",
     BurstPaced => "gateway: burst acknowledged only when durable",
     FlushDoubted => "gateway: flush held by doubt",
+    WordAwaited => "gateway: flush waited for another stream's word",
     PrimaryMoved => "gateway: primary moved",
     GaveUp => "gateway: silent stream or link restarted",
     Fenced => "gateway: fenced",

@@ -104,7 +104,7 @@ impl Cluster {
                 recover: holdfast_replica::recover_in_place,
                 claims: Default::default(),
                 place: 0,
-                entropy: u64::from(index) << 32,
+                entropy: (u64::from(index) + 1) << 32,
                 build: Default::default(),
             };
             let mut shard = Shard::new(now, config);

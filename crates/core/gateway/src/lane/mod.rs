@@ -30,8 +30,8 @@ use crate::relay::{ProxiedRequests, Visit};
 use crate::routes::SavedReceipts;
 use crate::scheduler::Scheduler;
 use crate::sealed::{Sealed, is_sealed_read};
-use crate::stream::Revocation;
-use crate::timers::{RouteUser, Sleeper};
+use crate::stream::{Revocation, Stream};
+use crate::timers::{RouteUser, Sleeper, StreamKey};
 use crate::volume::Volume;
 use crate::{ClientId, Config, Event, Frontend, Host, Life, Meter, Origin};
 use course::Steering;
@@ -83,6 +83,7 @@ impl Lane {
             routes: Default::default(),
             outbox: Default::default(),
             idle_checks: Default::default(),
+            word: Default::default(),
             timers: Default::default(),
             completions: VecDeque::new(),
             parent_reads: VecDeque::new(),
@@ -193,6 +194,12 @@ impl Lane {
         Some(outcome)
     }
 
+    fn with_stream(&mut self, key: StreamKey, act: impl FnOnce(&mut Stream, &mut Context)) {
+        self.with_volume(key.volume, |volume, cx| {
+            volume.with_stream(cx, key.stripe, |stream, cx, _| act(stream, cx));
+        });
+    }
+
     fn finish_parent_reads(&mut self) {
         while let Some(parent_read) = self.sealed.finished.pop_front() {
             let id = parent_read.extent.object.volume;
@@ -207,19 +214,18 @@ impl Lane {
                 RouteUser::Visit(id, group) => {
                     self.visits.entry(id).and_modify(|visit| visit.reroute(&mut self.cx, group));
                 }
-                RouteUser::Stream(key) => {
-                    self.with_volume(key.volume, |volume, cx| {
-                        volume.with_stream(cx, key.stripe, |stream, cx, _| stream.reopen(cx));
-                    });
-                }
+                RouteUser::Stream(key) => self.with_stream(key, Stream::reopen),
             }
         }
     }
 
     /// Lets out whatever has been waiting for a gate that is now open.
     fn give_turns(&mut self) {
-        while let Some(id) = self.cx.idle_checks.call_next(self.cx.now) {
-            self.with_volume(id, Volume::check_for_idle_flushes);
+        while let Some(key) = self.cx.word.next_woken() {
+            self.with_stream(key, Stream::hear_word);
+        }
+        while let Some(key) = self.cx.idle_checks.call_next(self.cx.now) {
+            self.with_stream(key, Stream::take_idle_turn);
         }
         while let Some(sender) = self.cx.scheduler.call_next(self.cx.now) {
             match sender {
@@ -341,13 +347,7 @@ impl Node for Lane {
         self.set_time(now);
         while let Some((at, sleeper)) = self.cx.timers.pop_due(now) {
             match sleeper {
-                Sleeper::Stream(key) => {
-                    self.with_volume(key.volume, |volume, cx| {
-                        volume.with_stream(cx, key.stripe, |stream, cx, _| {
-                            stream.handle_timeout(cx, at)
-                        });
-                    });
-                }
+                Sleeper::Stream(key) => self.with_stream(key, |it, cx| it.handle_timeout(cx, at)),
                 Sleeper::Sealed(group) => self.sealed.handle_timeout(&mut self.cx, group, at),
                 Sleeper::Throttle(id) => {
                     if self.with_volume(id, |volume, cx| volume.handle_timeout(cx, at))
@@ -386,8 +386,13 @@ impl Node for Lane {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let Context { now, timers, scheduler, idle_checks, .. } = &self.cx;
-        let others = [timers.next_alarm(), scheduler.wake_at(*now), idle_checks.wake_at(*now)];
+        let Context { now, timers, scheduler, idle_checks, word, .. } = &self.cx;
+        let others = [
+            timers.next_alarm(),
+            scheduler.wake_at(*now),
+            idle_checks.wake_at(*now),
+            word.wake_at(*now),
+        ];
         others.into_iter().flatten().chain([self.steer_at()]).min()
     }
 }

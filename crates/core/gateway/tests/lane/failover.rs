@@ -45,7 +45,7 @@ fn a_new_primary_is_found_within_milliseconds_and_without_a_manager() {
 #[test]
 fn an_idle_stream_leaves_a_silent_primary_before_any_flush_stalls() {
     let mut rig = Rig::new();
-    rig.groups[1].fail_over();
+    rig.groups[0].fail_over();
     for _ in 0..300 {
         rig.pass(10);
         assert_eq!(rig.ask(Request::Flush), DONE);
@@ -142,6 +142,7 @@ fn a_report_from_an_earlier_stream_is_ignored() {
     rig.settle();
     assert_eq!(rig.ask(write(0, 1)), DONE);
     let late = Progress {
+        stints: Default::default(),
         epoch,
         held: 1,
         durable: 1,

@@ -320,7 +320,10 @@ impl Town {
         match request {
             stream::Request::Open { .. } => vec![(self.queue(0), Reply::Opened { epoch })],
             stream::Request::Check { id, .. } => {
-                vec![(self.queue(0), Reply::Checked { epoch, id, age: Duration::ZERO })]
+                vec![(
+                    self.queue(0),
+                    Reply::Checked { epoch, id, age: Duration::ZERO, stints: Default::default() },
+                )]
             }
             stream::Request::Write(write) => {
                 self.rivals.note_request(self.now, sender, volume, write.heavy);
@@ -328,6 +331,7 @@ impl Town {
                 let saved = SavedReceipt::NONE;
                 let report = |durable| {
                     Reply::Progress(Progress {
+                        stints: Default::default(),
                         epoch,
                         held,
                         durable,

@@ -231,6 +231,11 @@ impl Follower {
         Some(self.word_of_shard(cx).map_or(own, |shared| shared.max(own)))
     }
 
+    /// The stint that it last gave, unless that was in answer to an older order.
+    pub(super) fn stint_since(&self, since: Time) -> Option<Stint> {
+        self.word.filter(|&(_, as_of)| as_of >= since).map(|(stint, _)| stint)
+    }
+
     /// `None` unless its shard speaks for it.
     fn word_of_shard(&self, cx: &impl PrimaryHost) -> Option<Time> {
         let ((followed_under, _), (stint, as_of)) = (self.word?, cx.word_of_shard(self.drive)?);

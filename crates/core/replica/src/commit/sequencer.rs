@@ -10,6 +10,7 @@ use holdfast_block::{DriveId, Epoch, ObjectKey, Time, Version, VolumeId};
 use holdfast_map::{MIN_COUNTED, MapVersion};
 use holdfast_wire::peer::{Ack, AppendHeader, Follow, Lineage, Operation, Room, Stint};
 use holdfast_wire::slow_commits::DriveWait;
+use holdfast_wire::stream::Stints;
 
 use super::backlog::Backlog;
 use super::follower::{Follower, Prodding};
@@ -33,6 +34,8 @@ pub struct Sequencer {
     /// Operations up to here have been handed out by `next_held` and `next_durable`.
     held: u64,
     durable: u64,
+    /// When the newest of those was sent.
+    held_sent: Time,
     /// Those after `durable`.
     in_flight: VecDeque<InFlight>,
     /// Operations up to here are durable on two awaited drives.
@@ -93,6 +96,7 @@ impl Sequencer {
             last: 0,
             held: 0,
             durable: 0,
+            held_sent: now,
             in_flight: VecDeque::new(),
             twice_durable: 0,
             latency: Duration::ZERO,
@@ -146,6 +150,15 @@ impl Sequencer {
 
     pub fn awaited(&self) -> impl Iterator<Item = &Follower> {
         self.awaited.iter()
+    }
+
+    /// Those that the awaited copies have given, in answer to orders that were sent then or later.
+    pub(super) fn stints_since(&self, since: Time) -> Stints {
+        Stints::of(self.awaited().map(|copy| copy.stint_since(since)))
+    }
+
+    pub(super) fn stints_of_all_held(&self) -> Stints {
+        self.stints_since(self.held_sent)
     }
 
     /// Each with its backlog, unless writes wait for it.
@@ -324,7 +337,9 @@ impl Sequencer {
         }
         assert!(self.held < self.last, "no copy holds what has no number");
         self.held += 1;
-        Some(self.in_flight[(self.held - self.durable - 1) as usize].origin)
+        let held = &self.in_flight[(self.held - self.durable - 1) as usize];
+        self.held_sent = held.sent;
+        Some(held.origin)
     }
 
     /// The next operation that every awaited drive has durably flushed.
@@ -335,7 +350,7 @@ impl Sequencer {
         }
         let done = self.in_flight.pop_front()?;
         self.durable += 1;
-        self.latency = cx.now() - done.sent;
+        (self.latency, self.held_sent) = (cx.now() - done.sent, self.held_sent.max(done.sent));
         for trailer in &mut self.trailers {
             trailer.note_saved(cx, self.durable, done.blocks, self.latency);
         }

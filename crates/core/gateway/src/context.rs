@@ -43,6 +43,8 @@ pub struct Context {
     pub tenure: Tenure,
     pub elder: Elder,
     pub last_number: u64,
+    /// How often the lane has advanced.
+    pub turn: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,
     pub meter: Meter,
@@ -88,6 +90,7 @@ rare_paths! {
     RequestFollowed => "gateway: request waited for an overlapping write's answer",
     FollowerRefused => "gateway: write refused behind a refused write",
     BlockMerged => "gateway: partial block merged",
+    PatchJoined => "gateway: patch joined to the one that it continues",
     BlockLost => "gateway: lost block reported",
     FloodRestrained => "gateway: flood held back for others",
     BurstPaced => "gateway: burst acknowledged only when durable",

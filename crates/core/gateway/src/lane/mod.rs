@@ -5,14 +5,12 @@
 
 mod clients;
 mod course;
-mod open_reads;
-mod open_writes;
 mod order;
-mod parked;
 mod relaying;
 mod reporting;
 mod requests;
 mod steering;
+mod table;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -35,9 +33,7 @@ use crate::timers::{RouteUser, Sleeper, StreamKey};
 use crate::volume::Volume;
 use crate::{ClientId, Config, Event, Frontend, Host, Life, Meter, Origin};
 use course::Steering;
-use open_reads::OpenReads;
-use open_writes::OpenWrites;
-use parked::Parked;
+use table::Table;
 
 #[derive(Clone, Copy)]
 struct Client {
@@ -59,9 +55,8 @@ pub struct Lane {
     volumes: FxHashMap<VolumeId, Volume>,
     /// Of the others.
     visits: BTreeMap<VolumeId, Visit>,
-    parked: Parked,
-    open_reads: OpenReads,
-    open_writes: OpenWrites,
+    /// One outlasts its volume while any answer has yet to be delivered.
+    tables: FxHashMap<VolumeId, Table>,
     proxied: ProxiedRequests,
     notes: Notes,
     sealed: Sealed,
@@ -93,6 +88,7 @@ impl Lane {
             tenure: Default::default(),
             elder: Default::default(),
             last_number: 0,
+            turn: 0,
             has_news: false,
             lateness: Default::default(),
             meter: Meter::default(),
@@ -104,9 +100,7 @@ impl Lane {
             cx,
             attachments: BTreeMap::new(),
             visits: BTreeMap::new(),
-            parked: Parked::default(),
-            open_reads: OpenReads::default(),
-            open_writes: OpenWrites::default(),
+            tables: FxHashMap::default(),
             proxied: ProxiedRequests::default(),
             volumes: FxHashMap::default(),
             sealed: Sealed::default(),
@@ -344,6 +338,7 @@ impl Node for Lane {
     }
 
     fn advance(&mut self, now: Time) {
+        self.cx.turn += 1;
         self.set_time(now);
         while let Some((at, sleeper)) = self.cx.timers.pop_due(now) {
             match sleeper {

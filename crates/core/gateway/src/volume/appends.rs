@@ -21,12 +21,17 @@ const LOG_LASTS: u16 = 256;
 /// A guest may begin as many commits at once as its queue has room for.
 const MOST_VOUCHED: u16 = 256;
 
+/// An append is another kind of work than one that has this many times fewer bytes, among so many flushes.
+const FAR_LONGER: u64 = 4;
+const RECENT_FLUSHES: u64 = 16;
+
 /// Where a write ended, and how many flushes had come before it.
 #[derive(Clone, Copy)]
 struct Tail {
     /// Where the writes that it continues began. A circular log comes back there.
     origin: u64,
     end: u64,
+    bytes: u64,
     /// They have gone far from there. A busy page that is rewritten, whole or in part, never does.
     is_sure: bool,
     flushes: u64,
@@ -68,6 +73,13 @@ impl Appends {
         self.log_lasts == LOG_LASTS
     }
 
+    /// Whether a write is far longer than some log's recent append.
+    pub fn dwarfs_a_log(&self, bytes: &Range<u64>) -> bool {
+        let mut logs =
+            self.logs.iter().take_while(|it| it.flushes + RECENT_FLUSHES >= self.flushes);
+        logs.any(|it| it.is_sure && it.bytes * FAR_LONGER <= bytes.end - bytes.start)
+    }
+
     pub fn note_flush(&mut self) {
         self.flushes += 1;
         self.vouched = (self.vouched + 2).min(MOST_VOUCHED);
@@ -92,8 +104,10 @@ impl Appends {
         let origin = earlier.map_or(bytes.start, |it| it.origin);
         let is_sure =
             earlier.is_some_and(|it| it.is_sure || bytes.end > origin + SURE_BEYOND_BYTES);
-        let (own, is_append) =
-            (Tail { origin, end: bytes.end, is_sure, flushes }, earlier.is_some());
+        let (own, is_append) = (
+            Tail { origin, end: bytes.end, bytes: bytes.end - bytes.start, is_sure, flushes },
+            earlier.is_some(),
+        );
         let (tails, most) = match is_append {
             true => (&mut self.logs, LOGS_REMEMBERED),
             false => (&mut self.others, WRITES_REMEMBERED + 2 * held_back),

@@ -13,6 +13,7 @@ pub fn format_if_blank(
     (bay, pool): (usize, &str),
     config: &Config,
     tuning: Tuning,
+    tears_cleanly: bool,
 ) {
     if !drive.image().written().is_empty() {
         return;
@@ -22,6 +23,7 @@ pub fn format_if_blank(
     let identity = Identity { cluster: config.cluster, drive: id, key: config.key.clone() };
     let format =
         Format::in_pool(pool, Some(owner), blocks, identity, tuning).expect("it is large enough");
+    let format = if tears_cleanly { format.tearing_cleanly() } else { format };
     let mut sound = SimDrive::new(blocks, SimConfig::default());
     blocking::run(&mut sound, &mut Time(0), format).expect("the drive has no faults");
     drive.restore(sound.image().clone());

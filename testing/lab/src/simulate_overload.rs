@@ -9,16 +9,15 @@ use holdfast_sim::{Capacity, Congested, Congestion, Costs, Fleet};
 
 use crate::simulate_fleet::print_costs;
 
-/// As at Harrowgate.
-const VOLUMES_FOR_EACH_GATEWAY: usize = 133;
-
 #[derive(Args)]
 pub struct SimulateOverload {
-    /// Each has a gateway beside it, with 133 volumes.
+    /// Each has a gateway beside it.
     #[arg(long, default_value_t = 24, value_parser = value_parser!(u16).range(3..))]
     servers: u16,
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     drives_per_server: u16,
+    #[arg(long, default_value_t = 133, value_parser = value_parser!(u16).range(2..))]
+    volumes_per_gateway: u16,
     /// Of one queue that all traffic shares.
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     megabits: Option<u64>,
@@ -78,7 +77,7 @@ impl SimulateOverload {
             servers,
             drives: self.drives_per_server,
             gateways: servers,
-            volumes: servers * VOLUMES_FOR_EACH_GATEWAY,
+            volumes: servers * usize::from(self.volumes_per_gateway),
             going_dark: Duration::ZERO,
             copysets: None,
             fewest_groups_per_volume: None,
@@ -112,6 +111,11 @@ impl SimulateOverload {
         let outcome = fleet.simulate_congestion(congestion, tell).map_err(Error::msg)?;
         print_outcome(&outcome);
         ensure!(outcome.gateways_stuck == 0, "{} gateways never answered", outcome.gateways_stuck);
+        ensure!(
+            outcome.groups_not_serving == 0,
+            "{} groups do not serve",
+            outcome.groups_not_serving
+        );
         Ok(())
     }
 }

@@ -80,6 +80,8 @@ pub struct Congested {
     pub gateways_stuck: usize,
     /// From the cut until all that server's groups served again.
     pub failover: Option<Duration>,
+    /// Two seconds after the last answer.
+    pub groups_not_serving: usize,
 }
 
 impl Fleet {
@@ -98,7 +100,7 @@ impl Fleet {
         story.lay_queues(it);
         story.pass("idle", Mood::Resting, millis(1000))?;
         let (dead, groups_struck) =
-            if it.site_returns { story.cut_the_site() } else { <_>::default() };
+            if it.site_returns { story.cut_the_site()? } else { <_>::default() };
         let (before, mut failover, began) = (story.proposals(), None, story.world.now);
         story.stretch("under load", |story| {
             let end = story.world.now + it.lasts;
@@ -143,6 +145,7 @@ impl Fleet {
             story.guests().for_each(|guest| guest.surge = None);
             story.pass("calm again", Mood::Resting, millis(2000))?;
         }
+        let groups_not_serving = story.status().groups.not_serving;
         let mut proposals = story.proposals();
         proposals.iter_mut().for_each(|(why, count)| {
             *count = count.saturating_sub(before.get(why).copied().unwrap_or(0))
@@ -171,6 +174,7 @@ impl Fleet {
             least_drain: need(unanswered),
             gateways_stuck,
             failover,
+            groups_not_serving,
         })
     }
 }
@@ -221,7 +225,7 @@ impl Story<'_> {
 
     /// Cuts all power in the midst of commits. Returns the drives that are to stay dead, of which no two share
     /// a group, and how many groups they are in. The first server will limp.
-    fn cut_the_site(&mut self) -> (BTreeSet<Pid>, usize) {
+    fn cut_the_site(&mut self) -> Result<(BTreeSet<Pid>, usize), String> {
         let Some(Core::Manager(manager)) = &self.world.processes[0].core else {
             unreachable!("no manager is off")
         };
@@ -236,12 +240,15 @@ impl Story<'_> {
         };
         let dead = drives.iter().rev().filter(is_stranger).take(drives.len().div_ceil(100));
         let dead = dead.map(|it| it.0).collect();
-        self.cut(|_| true);
-        self.stay_dark();
+        self.stretch("everything dark", |story| {
+            story.cut(|_| true);
+            story.stay_dark();
+            Ok(())
+        })?;
         for process in &mut self.world.processes[MANAGERS..][..self.fleet.drives.into()] {
             process.limp.delay = millis(10);
         }
-        (dead, struck.len())
+        Ok((dead, struck.len()))
     }
 
     fn begin_surges(&mut self, it: Congestion) {

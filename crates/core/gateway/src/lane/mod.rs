@@ -331,6 +331,7 @@ impl Node for Lane {
             }
             (Endpoint::Shard(shard), Message::Losses(losses)) => {
                 self.cx.routes.lossy_paths.hear(now, shard.server, losses);
+                self.cx.scheduler.note_losses(now, losses);
             }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
             (Endpoint::Manager(id), Message::Ping { .. }) => self.handle_managers_ping(id),

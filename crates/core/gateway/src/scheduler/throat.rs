@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_share::{Funnel, Line, Rank, Terms, cost_of};
+use holdfast_wire::lateness::Losses;
 
+use super::ceiling::Ceiling;
 use super::overload::Overload;
 use super::path::Path;
 use crate::timers::RouteUser;
@@ -24,13 +26,14 @@ pub struct Throat {
     /// By the answers that nothing overtook.
     path: Path,
     overload: Overload,
+    ceiling: Ceiling,
 }
 
 impl Throat {
     pub fn new(round_trips: u32, size: u32) -> Self {
         let allowed = COMMON_QUEUE * round_trips;
-        let (line, path, overload) = Default::default();
-        Self { funnel: Funnel::new(size), line, allowed, path, overload }
+        let (line, path, overload, ceiling) = Default::default();
+        Self { funnel: Funnel::new(size), line, allowed, path, overload, ceiling }
     }
 
     /// Whether it holds the queue short, for the sake of prompt work.
@@ -44,17 +47,23 @@ impl Throat {
 
     /// Prompt work need not wait for that, as long as there is room for it.
     pub fn lets_prompt_work_by(&self, now: Time) -> bool {
-        self.is_held(now) && self.funnel.delay(now) < COMMON_QUEUE
+        self.is_held(now)
+            && self.funnel.delay(now) < COMMON_QUEUE
+            && !self.ceiling.has_just_fallen(now)
     }
 
     pub fn note_answer(&mut self, now: Time, rank: Rank, took: Duration) {
         let is_held = self.is_held(now);
         let short = self.path.distance() + self.path.allowed_queue(now, true);
         let allowed = if is_held { short.min(self.allowed) } else { self.allowed };
-        let terms = Terms { allowed, least: LEAST as f32, most: f32::MAX };
+        let terms = Terms { allowed, least: LEAST as f32, most: self.ceiling.get(now) };
         if self.funnel.finish(now, rank, took, terms) {
             self.path.note_answer(now, took, is_held);
         }
+    }
+
+    pub fn note_losses(&mut self, now: Time, losses: Losses) {
+        self.ceiling.hear(now, losses, self.funnel.window().in_flight(), LEAST);
     }
 
     /// Work that it could have held back has been answered.

@@ -38,7 +38,10 @@ const MEMORY: Duration = Duration::from_secs(600);
 #[derive(Clone, Default)]
 pub struct Limps {
     flaps: Flaps,
+    /// Of the network or the servers' cores, and of the drives. Erratic drives must not hide a slow link, so
+    /// the second keeps only drives from being blamed, and anybody from being emptied.
     congestion: Congestion,
+    drives_congestion: Congestion,
     round_ends: Time,
     /// Of the last round, the gravest first.
     findings: Vec<Finding>,
@@ -74,7 +77,8 @@ impl Limps {
         for &(drive, lateness) in &report.drives {
             let Some(record) = map.drives.get(&drive) else { continue };
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
-            self.congestion.hear(primary, follower, &lateness);
+            self.congestion.hear(primary, follower, lateness.operations, &lateness.on_the_way);
+            self.drives_congestion.hear(primary, follower, lateness.operations, &lateness.in_drive);
             if !self.is_congested() {
                 pool.add(primary, follower, drive, lateness);
             }
@@ -100,12 +104,15 @@ impl Limps {
         let View { now, map, .. } = view;
         let lasted = now - std::mem::replace(&mut self.round_ends, now + ROUND) + ROUND;
         self.congestion.end_round(now);
+        self.drives_congestion.end_round(now);
         if self.is_congested() {
             *pool = Pool::default();
             return self.strike_round(now, lasted, map);
         }
         self.findings = pool.end_round();
         self.findings.extend(self.flaps.end_round(now, map));
+        let are_drives_full = self.drives_congestion.is_on();
+        self.findings.retain(|it| !(are_drives_full && matches!(it.limper, Limper::Drive(_))));
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
         self.probations.retain(|_, probation| now - probation.last_seen < MEMORY);
         for (&limper, notice) in &map.notices.limps {
@@ -120,6 +127,9 @@ impl Limps {
                 *probation = fresh;
             }
             probation.last_seen = now;
+            if are_drives_full {
+                probation.began = now.min(probation.began + lasted);
+            }
             if is_clean {
                 probation.gravity = Duration::ZERO;
             } else {

@@ -31,6 +31,6 @@ The guest's p99 stayed at 79 ms, against 7 in the calm, probably because a group
 ## What remains
 
 - None of this has run in a real overload.
-- An overload of the drives alone is not recognised, so it can still use up a probation. It should suspend only the judging of drives, and emptying.
+- An overload of the drives alone is told in the same way, by the time in drives. It suspends only the judging of drives, and emptying, and `status` does not mention it.
 - Counting a copy again after a drop, and handing the lead back, are the primaries' proposals, and do not share the rate. A manager that held them back would only be asked again, every heartbeat. They need an answer that says to wait.
 - Servers that limp together can still hide each other. Machines of uneven speed made us wary of the second norm there.

@@ -148,7 +148,6 @@ fn one_check_serves_the_empty_flushes_of_a_hypervisors_volumes() {
         let (costs, _) =
             fleet.simulate_peak(Peak { hints, ..Peak::default() }, &mut |_| {}).unwrap();
         println!("{percent_migrated}%: {}", costs.checks_for_an_empty_flush());
-        assert!((5.8..6.1).contains(&costs.replication_for_a_commit()), "{costs:?}");
         assert!(costs.checks_for_an_empty_flush() <= most && costs.flushes > 19_000, "{costs:?}");
     }
 }

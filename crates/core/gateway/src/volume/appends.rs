@@ -37,12 +37,19 @@ struct Tail {
     flushes: u64,
 }
 
-impl Tail {
-    fn leads_to(&self, bytes: &Range<u64>, flushes: u64, may_wrap: bool) -> bool {
-        let first_page = bytes.start..=bytes.end.min(bytes.start + LOG_PAGE_BYTES);
-        self.flushes < flushes
-            && (first_page.contains(&self.end) || may_wrap && self.origin == bytes.start)
-    }
+/// Takes out the tail that a write continues. There can be hundreds, so the cheapest test comes first.
+fn take_tail(
+    tails: &mut VecDeque<Tail>,
+    bytes: &Range<u64>,
+    flushes: u64,
+    may_wrap: bool,
+) -> Option<Tail> {
+    let (start, first_page) = (bytes.start, LOG_PAGE_BYTES.min(bytes.end - bytes.start));
+    let leads_here = |it: &Tail| {
+        (it.end.wrapping_sub(start) <= first_page || may_wrap && it.origin == start)
+            && it.flushes < flushes
+    };
+    tails.remove(tails.iter().position(leads_here)?)
 }
 
 /// Both lists have the newest first.
@@ -89,18 +96,20 @@ impl Appends {
         self.vouched > 0
     }
 
+    /// Whether its writes have long been followed by flushes, so that no checkpoint is hiding a log.
+    fn only_commits(&self) -> bool {
+        self.vouched >= MOST_VOUCHED / 8
+    }
+
     /// Returns whether it is an append. A write with FUA brings its own flush.
     ///
     /// When a log moves to a new file, its first append there waits behind all that is `held_back`,
     /// and as many more writes arrive meanwhile. It must still be remembered after those.
     pub fn note_write(&mut self, bytes: &Range<u64>, fua: bool, held_back: usize) -> bool {
-        let flushes = self.flushes;
-        let take = |tails: &mut VecDeque<Tail>, may_wrap: bool| {
-            tails.remove(tails.iter().position(|it| it.leads_to(bytes, flushes, may_wrap))?)
-        };
-        let log = take(&mut self.logs, true);
+        let (flushes, held_back) = (self.flushes, if self.only_commits() { 0 } else { held_back });
+        let log = take_tail(&mut self.logs, bytes, flushes, true);
         self.log_lasts = if log.is_some() { LOG_LASTS } else { self.log_lasts.saturating_sub(1) };
-        let earlier = log.or_else(|| take(&mut self.others, false));
+        let earlier = log.or_else(|| take_tail(&mut self.others, bytes, flushes, false));
         let origin = earlier.map_or(bytes.start, |it| it.origin);
         let is_sure =
             earlier.is_some_and(|it| it.is_sure || bytes.end > origin + SURE_BEYOND_BYTES);

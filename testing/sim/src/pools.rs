@@ -11,7 +11,7 @@ use crate::scenario::{Scenario, Topology};
 use crate::world::{Pid, World};
 use crate::{Failure, Profile};
 
-const SECOND: &str = "second";
+pub const SECOND: &str = "second";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Pools {

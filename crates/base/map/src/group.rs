@@ -90,7 +90,7 @@ pub struct GroupRecord {
     /// their copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
     /// Only a full list can lack one, so it is refilled with any drive that may have a copy, until none is left out.
     pub let_go: Vec<DriveId>,
-    /// That of every drive that it ever lists.
+    /// That of every drive that it is given. It changes only if that pool is deleted, while the group is empty.
     pub pool: Since<4, PoolId>,
 }
 

@@ -45,6 +45,7 @@ mod verifications;
 mod wording;
 
 pub use config::Config;
+pub use decide::pools::check_name as check_pool_name;
 pub use decide::spellings::plain as plain_name;
 pub use diagnosis::some;
 use holdfast_map::COPIES;

@@ -33,6 +33,11 @@ impl<'a> View<'a> {
             || self.map.pool_of_drive(drive).is_none_or(|it| self.includes(it))
     }
 
+    /// False while a group is being moved off a deleted pool's drives.
+    pub fn has_all_members_of(self, group: &GroupRecord) -> bool {
+        group.members.iter().all(|it| self.may_include(it.drive))
+    }
+
     /// In the order of their ids.
     pub fn drives(self) -> impl Iterator<Item = (DriveId, &'a DriveRecord)> + Clone {
         self.drives_from(DriveId(0))

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use holdfast_block::{BLOCK_BYTES, DriveId};
 use holdfast_drive::{Kind, sim};
+use holdfast_map::PoolId;
 use holdfast_offline::bench::{self, Load, Plan, Report, Timings};
 use holdfast_offline::{NewStore, Summary};
 use holdfast_runtime::{ClusterFile, entropy};
@@ -47,6 +48,9 @@ enum Action {
         /// Erase whatever the drive holds.
         #[arg(long)]
         force: bool,
+        /// The pool that it is in until it is formatted again. [default: `default`, unless it replaces a drive of another]
+        #[arg(long, value_name = "NAME", value_parser = super::pool::parse_name)]
+        pool: Option<String>,
         /// What a power cut leaves on this model. `holdfast drive pull-test` finds out.
         #[arg(long, value_enum, default_value_t)]
         tears: Tears,
@@ -148,9 +152,15 @@ struct Bench {
 impl Drive {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         match self.action {
-            Action::Format { path, size, force, tears, owner } => {
-                let summary =
-                    format(&path, size, force, owner.get()?, tears, &ClusterFile::find(cluster)?)?;
+            Action::Format { path, size, force, pool, tears, owner } => {
+                let summary = format(
+                    &path,
+                    size,
+                    force,
+                    (owner.get()?, pool.unwrap_or_default()),
+                    tears,
+                    &ClusterFile::find(cluster)?,
+                )?;
                 if summary.size_bytes < SMALLEST_FOR_SERVICE {
                     eprintln!(
                         "warning: a drive under {} is only for trials. It keeps less room in reserve, \
@@ -199,7 +209,7 @@ fn format(
     path: &Path,
     size: Option<u64>,
     force: bool,
-    owner: Owner,
+    (owner, pool): (Owner, String),
     tears: Tears,
     cluster: &ClusterFile,
 ) -> Result<Summary> {
@@ -208,7 +218,7 @@ fn format(
     }
     let identity =
         Identity { cluster: cluster.id, drive: DriveId(entropy()), key: cluster.checksum_key() };
-    let new = NewStore { identity, owner, tears_cleanly: tears == Tears::Cleanly };
+    let new = NewStore { identity, owner, pool, tears_cleanly: tears == Tears::Cleanly };
     holdfast_offline::format(&mut *open(path)?, new, force)
         .with_context(|| format!("cannot format {}", path.display()))
 }
@@ -334,6 +344,9 @@ fn print_summary(summary: &Summary) {
     match &summary.owner {
         Some(owner) => println!("owner     {owner}"),
         None => println!("owner     none yet; it goes to the first server that lists it"),
+    }
+    if summary.pool != PoolId::DEFAULT_NAME {
+        println!("pool      {}", summary.pool);
     }
     println!("size      {}", format_size(summary.size_bytes));
     println!(

@@ -79,6 +79,9 @@ struct Up {
     /// What its drives are declared to do in a power cut, as for `holdfast drive format`.
     #[arg(long, value_enum, default_value_t)]
     tears: Tears,
+    /// Add as many servers again, in a pool of this name. It can have its own --sim-latency, as in slow=2ms.
+    #[arg(long, value_name = "NAME[=PROFILE]", value_parser = parse_pool)]
+    pool: Vec<(String, Option<String>)>,
     /// The most threads in each server. [default: as for `holdfast server`]
     #[arg(long, value_name = "N")]
     shards_per_server: Option<u16>,
@@ -116,6 +119,9 @@ struct Add {
     /// Put the drives in this server. It finds them when it next starts.
     #[arg(long, group = "where", value_name = "NAME")]
     server: Option<String>,
+    /// Format the new server's drives for this pool.
+    #[arg(long, value_name = "NAME", conflicts_with = "server", value_parser = super::pool::parse_name)]
+    pool: Option<String>,
     /// [default: as many as the first servers have]
     #[arg(long, value_name = "N")]
     drives: Option<u16>,
@@ -152,6 +158,11 @@ struct PowerCut {
     seed: Option<u64>,
     #[command(flatten)]
     kind: CutFlag,
+}
+
+fn parse_pool(text: &str) -> Result<(String, Option<String>), String> {
+    let (name, latency) = text.split_once('=').map_or((text, None), |it| (it.0, Some(it.1.into())));
+    Ok((super::pool::parse_name(name)?, latency))
 }
 
 fn parse_pair<T: FromStr>(text: &str) -> Result<(String, T), String> {
@@ -231,6 +242,7 @@ impl Up {
             rack_addresses: self.rack_address.into_iter().collect(),
             rack_prefixes: self.rack_exec.into_iter().collect(),
             role_prefixes: self.role_exec.into_iter().collect(),
+            pools: self.pool,
             settings: self.set.into_iter().collect(),
         })
     }
@@ -244,7 +256,7 @@ impl Add {
             cluster.add_drives(&server, drives, bytes)?;
             println!("{server}");
         } else if let Some(rack) = self.rack {
-            let server = [cluster.add_server(&rack, drives, bytes)?];
+            let server = [cluster.add_server(&rack, self.pool, drives, bytes)?];
             println!("{}", server[0]);
             cluster.start(&server)?;
         }

@@ -37,6 +37,7 @@ mod mistaken_guests;
 mod old_etcd;
 mod overtaken_commands;
 mod owners;
+mod pools;
 mod power;
 mod projects;
 mod qemu;

@@ -24,6 +24,7 @@ impl ControlPlane {
     pub fn start() -> Result<Self> {
         let dir = tempfile::tempdir()?;
         let shape = Shape {
+            pools: Vec::new(),
             racks: 3,
             servers_per_rack: 1,
             drives_per_server: 1,

@@ -50,7 +50,7 @@ mod tests {
                 let owner = Owner::new("host", "server");
                 crate::format(
                     &mut drive,
-                    crate::NewStore { identity, owner, tears_cleanly: false },
+                    crate::NewStore { identity, owner, pool: String::new(), tears_cleanly: false },
                     force,
                 )
             };

@@ -24,6 +24,7 @@ pub struct Summary {
     pub format: u32,
     /// `None` on a drive of release 1, which goes to the first server that lists it.
     pub owner: Option<Owner>,
+    pub pool: String,
     pub size_bytes: u64,
     /// What a server would choose for this drive on this machine.
     pub sync_method: SyncMethod,
@@ -54,6 +55,8 @@ pub struct GroupSummary {
 pub struct NewStore {
     pub identity: Identity,
     pub owner: Owner,
+    /// Empty if none is named.
+    pub pool: String,
     /// As for [`declare`](crate::declare).
     pub tears_cleanly: bool,
 }
@@ -90,8 +93,13 @@ pub fn format_if_blank(drive: &mut dyn Drive, new: NewStore) -> Result<bool, Err
 
 fn new_format(drive: &dyn Drive, new: NewStore) -> Result<Format, OpenError> {
     let blocks = drive.blocks();
-    let format =
-        Format::owned_by(Some(new.owner), blocks, new.identity, Tuning::for_drive(blocks))?;
+    let format = Format::in_pool(
+        &new.pool,
+        Some(new.owner),
+        blocks,
+        new.identity,
+        Tuning::for_drive(blocks),
+    )?;
     Ok(if new.tears_cleanly { format.tearing_cleanly() } else { format })
 }
 
@@ -184,6 +192,7 @@ fn summarise(format: u32, store: &Store, sync_method: SyncMethod, started: Insta
         cluster: store.identity().cluster.to_string(),
         format,
         owner: store.owner().cloned(),
+        pool: Some(store.pool()).filter(|it| !it.is_empty()).unwrap_or("default").to_owned(),
         size_bytes: bytes(store.layout().blocks),
         sync_method,
         tears: holdfast_replica::tears(store),

@@ -72,8 +72,12 @@ mod tests {
         let key = ChecksumKey::new([7; 32]);
         let identity = Identity { cluster: ClusterId(1), drive: DriveId(1), key };
         let owner = Owner::new("host", "server");
-        crate::format(&mut drive, crate::NewStore { identity, owner, tears_cleanly: false }, true)
-            .unwrap();
+        crate::format(
+            &mut drive,
+            crate::NewStore { identity, owner, pool: String::new(), tears_cleanly: false },
+            true,
+        )
+        .unwrap();
         drive.power_cut();
         assert!(SIGNED.iter().all(|&block| *drive.image().block(block) != SIGNATURE));
     }

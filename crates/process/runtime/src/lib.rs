@@ -27,6 +27,7 @@ mod reactor;
 mod recovery_thread;
 mod sending;
 pub mod server;
+mod shard_pools;
 mod tls;
 mod transport;
 mod workers;

@@ -113,6 +113,8 @@ impl World {
             &mut managers_config;
         *copysets = fleet.copysets.unwrap_or(*copysets);
         *fewest = fleet.fewest_groups_per_volume.unwrap_or(*fewest);
+        // Its drives stand for far larger ones.
+        managers_config.groups_per_large_volume = 0;
         managers_config.groups_per_volume =
             fleet.groups_per_volume.unwrap_or(managers_config.groups_per_volume);
         let mut world = Self {

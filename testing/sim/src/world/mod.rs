@@ -66,6 +66,8 @@ pub struct World<'a> {
     pub disks: Vec<Disk>,
     /// Of flushes and FUA writes, while a story is measuring them.
     pub commit_waits: Option<Vec<Duration>>,
+    /// The guests of this pool are left out of those.
+    pub unmeasured_pool: Option<&'static str>,
     pub archive: Archive,
     pub nemesis: Nemesis,
     pub auditor: Auditor,
@@ -103,6 +105,7 @@ impl<'a> World<'a> {
             etcd: Default::default(),
             disks: Vec::new(),
             commit_waits: None,
+            unmeasured_pool: None,
             archive: Archive::default(),
             nemesis: Nemesis::default(),
             auditor: Auditor::default(),

@@ -45,7 +45,7 @@ pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, Place
 pub use pools::{DEFAULT_POOL, NewPool, PoolInfo, PoolRequest, PoolSettings};
 pub use projects::{
     Charge, DEFAULT_PROJECT, Labels, NewProject, NewQuota, ProjectInfo, ProjectRequest,
-    ProjectSettings, Quota,
+    ProjectSettings, Quota, TierUse,
 };
 pub use schedules::{PerSchedule, Schedule, Schedules};
 pub use slow_commits::SlowCommitInfo;
@@ -369,11 +369,12 @@ pub struct NewVolume {
     pub limits: RateLimits,
     /// If it is left out, the credential's own, or else `default`.
     pub project: Option<String>,
-    /// Only an administrator may name one. With neither this nor a tier, it is `default`.
-    #[serde(skip)]
+    /// Only an administrator may name one. With neither this nor a tier, it is `default`. If that is
+    /// not in use, and all the others have one tier, it is one of those.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub pool: Option<String>,
     /// It gets one of the pools that have this tier.
-    #[serde(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub tier: Option<String>,
     #[serde(default)]
     pub labels: Labels,
@@ -440,6 +441,10 @@ pub struct VolumeInfo {
     pub id: VolumeId,
     pub name: String,
     pub project: String,
+    #[serde(default = "pools::default_pool")]
+    pub pool: String,
+    #[serde(default = "pools::default_pool")]
+    pub tier: String,
     pub labels: Labels,
     /// In seconds since 1970. `null` for a volume that release 1 made.
     pub created_at: Option<u64>,

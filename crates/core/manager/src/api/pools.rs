@@ -1,11 +1,15 @@
 //! Pools of drives, as operators see them.
 //!
-//! Invariant: every drive and every volume is in exactly one, and the default one always exists.
+//! Invariant: every drive and every volume is in exactly one.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_POOL: &str = holdfast_map::PoolId::DEFAULT_NAME;
+
+pub(super) fn default_pool() -> String {
+    DEFAULT_POOL.to_owned()
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PoolRequest {
@@ -19,12 +23,18 @@ pub enum PoolRequest {
         name: String,
         settings: PoolSettings,
     },
+    /// Refused while it has a volume, even in the trash. Another pool takes its groups, which empties its drives.
+    Delete {
+        name: String,
+    },
 }
 
 impl PoolRequest {
     pub(crate) fn pool_changed(&self) -> Option<&str> {
         match self {
-            Self::Create(NewPool { name, .. }) | Self::Set { name, .. } => Some(name),
+            Self::Create(NewPool { name, .. }) | Self::Set { name, .. } | Self::Delete { name } => {
+                Some(name)
+            }
             Self::List | Self::Show { .. } => None,
         }
     }

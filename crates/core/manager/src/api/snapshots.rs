@@ -47,6 +47,12 @@ pub struct NewClone {
     pub cache: Option<CacheMode>,
     /// If it is left out, that of the snapshot's volume.
     pub project: Option<String>,
+    /// Only an administrator may name one. With neither this nor a tier, it is that of the snapshot's volume.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
+    /// It stays in the pool of the snapshot's volume if that has this tier.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tier: Option<String>,
     #[serde(default)]
     pub labels: Labels,
     /// A protected volume can be neither deleted nor rolled back.

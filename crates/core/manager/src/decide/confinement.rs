@@ -86,7 +86,11 @@ fn target(request: &mut Request) -> Result<(Target<'_>, Option<&mut Option<Strin
 pub fn admit(project_id: &str, request: &mut Request) -> Result<(), Error> {
     let own = name_in(project_id);
     check_new_name(own, request)?;
-    if matches!(request, Request::Create(NewVolume { pool: Some(_), .. })) {
+    if matches!(
+        request,
+        Request::Create(NewVolume { pool: Some(_), .. })
+            | Request::Clone { clone: NewClone { pool: Some(_), .. }, .. }
+    ) {
         let why = "a project's credential may not name a pool; name a tier instead";
         return Err(ErrorKind::Forbidden.because(why));
     }

@@ -8,14 +8,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{DriveId, GroupId};
-use holdfast_map::{GroupRecord, Member, PoolId};
+use holdfast_map::{GroupRecord, Member};
 use holdfast_wire::control::Headroom;
 
 use super::copysets::{Copyset, Copysets};
 use super::placement::{Candidate, MOST_AT_ONCE, Placer, levels};
 use crate::api::Duty;
 use crate::fleet::View;
-use crate::mirror::Key;
 use crate::{COPIES, Config};
 
 /// No drive is taken past this many times its share just to partner the drives of a larger rack.
@@ -79,7 +78,7 @@ struct Founder<'a> {
 pub fn is_due(view: View, config: &Config) -> bool {
     let has_a_hole = view.map.groups.len() < view.map.next_group().0 as usize;
     (has_a_hole || view.group_count() < wanted(view, config.groups_per_drive))
-        && view.pool.is_some_and(|it| view.map.has(Key::Pool(it)) || it == PoolId::DEFAULT)
+        && view.pool.is_some_and(|it| view.map.pool(it).is_some())
         && Founder::new(view, config).choose().is_some()
 }
 

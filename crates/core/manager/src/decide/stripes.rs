@@ -8,8 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{DriveId, GroupId};
-use holdfast_map::GatewayId;
+use holdfast_block::{BLOCK_BYTES, DriveId, GroupId};
+use holdfast_map::{COPIES, GatewayId, Member};
 
 use crate::Config;
 use crate::fleet::View;
@@ -21,6 +21,12 @@ const MOST_PASSED_OVER: usize = 256;
 const GROUPS_OF_A_SMALL_CLUSTER: usize = 2048;
 /// A volume has one group for each of these in its size, so that no group grows too large to move.
 const STRIPE_BYTES: u64 = 128 << 30;
+
+/// And one for each such part of a drive, so that its share of any drive fits there. Not in a pool that is promised
+/// more than it has, whose volumes must stay thin anyway.
+const STRIPES_IN_A_DRIVE: u64 = 4;
+/// A large volume's groups are chosen among this many times as many.
+const CHOICES: usize = 8;
 
 /// A home's drives may be ahead of the mean by this many volumes' shares. On 300 servers that is 15%.
 const HOME_SLACK: u64 = 20;
@@ -63,6 +69,57 @@ impl<'a> Placer<'a> {
         Self { view, ranking, emptiest, added: BTreeMap::new() }
     }
 
+    /// For a volume that is too large for the `usual` number of groups: enough of them, on as many drives as can be.
+    pub fn spread(
+        &mut self,
+        (size_bytes, usual): (u64, usize),
+        config: &Config,
+    ) -> Option<Vec<GroupId>> {
+        let (view, map) = (self.view, self.view.map);
+        let anchor = map.groups.get(&self.emptiest.first()?.group)?;
+        let smallest = anchor
+            .members
+            .iter()
+            .filter_map(|it| map.drives.get(&it.drive))
+            .map(|it| it.capacity_blocks)
+            .min()?;
+        let drive_bytes = smallest * BLOCK_BYTES as u64;
+        let promised =
+            map.provisions.of_pool(*anchor.pool).saturating_add(self.added.values().sum());
+        let could_be_filled = promised.saturating_add(size_bytes)
+            / view.drive_count().max(1) as u64
+            <= drive_bytes / COPIES as u64;
+        let part = if could_be_filled { drive_bytes / STRIPES_IN_A_DRIVE } else { STRIPE_BYTES };
+        let part = part.clamp(1, STRIPE_BYTES);
+        let stripes = (size_bytes.div_ceil(part) as usize)
+            .min(config.groups_per_large_volume)
+            .min(view.group_count());
+        if stripes <= usual {
+            return None;
+        }
+        let choices =
+            self.ranking.emptiest().take(stripes * CHOICES + self.added.len()).map(|it| it.group);
+        let mut choices = Vec::from_iter(choices.filter_map(|it| map.groups.get(&it)));
+        choices.sort_by_cached_key(|it| (!is_serving(view, it.id), self.bytes_in(it.id)));
+        let serving = choices.partition_point(|it| is_serving(view, it.id));
+        choices.truncate(if serving >= stripes { serving } else { stripes });
+        let (mut groups, mut shares) = (Vec::new(), BTreeMap::<DriveId, usize>::new());
+        // No drive gets another share while a group can still be found whose drives all have fewer.
+        for most in 1..=stripes {
+            choices.retain(|group| {
+                let has_room = |it: &Member| shares.get(&it.drive).is_none_or(|&it| it < most);
+                let is_taken = groups.len() < stripes && group.members.iter().all(has_room);
+                if is_taken {
+                    groups.push(group.id);
+                    group.members.iter().for_each(|it| *shares.entry(it.drive).or_default() += 1);
+                }
+                !is_taken
+            });
+        }
+        self.charge(&groups, size_bytes / groups.len().max(1) as u64);
+        Some(groups)
+    }
+
     /// There are fewer than `stripes` only if the cluster has no more. `entropy` is the volume's own.
     pub fn place(
         &mut self,
@@ -75,12 +132,16 @@ impl<'a> Placer<'a> {
         if let Some(home) = hypervisor.and_then(|it| self.home(it, share)) {
             groups = self.beside(home, groups, entropy);
         }
-        for &group in &groups {
+        self.charge(&groups, share);
+        groups
+    }
+
+    fn charge(&mut self, groups: &[GroupId], share: u64) {
+        for &group in groups {
             self.emptiest.remove(&Provision::new(group, self.bytes_in(group)));
             *self.added.entry(group).or_default() += share;
             self.emptiest.insert(Provision::new(group, self.bytes_in(group)));
         }
-        groups
     }
 
     /// The emptiest group of the hypervisor's first home that has room.
@@ -139,5 +200,5 @@ impl<'a> Placer<'a> {
 }
 
 fn is_serving(view: View, group: GroupId) -> bool {
-    view.map.groups.get(&group).is_some_and(|it| view.is_serving(it))
+    view.map.groups.get(&group).is_some_and(|it| view.is_serving(it) && view.has_all_members_of(it))
 }

@@ -27,12 +27,9 @@ impl Token {
         Self { given, stamp: shuffle(given, 0) & !OF_ARGUMENTS | digest & OF_ARGUMENTS }
     }
 
-    /// With two more arguments. If neither is given, the stamp is what it was before there were pools.
-    pub fn in_place(self, pool: &Option<String>, tier: &Option<String>) -> Self {
-        match (pool, tier) {
-            (None, None) => self,
-            _ => Self::new(self.given, &(self.stamp, pool, tier)),
-        }
+    /// With arguments that release 3 lacked. If none is given, the stamp is the one that it would have left.
+    pub fn and_if(self, are_given: bool, arguments: &impl Serialize) -> Self {
+        if are_given { Self::new(self.given, &(self.stamp, arguments)) } else { self }
     }
 
     /// Whether this same request left one of the stamps. An error if another with its token did.

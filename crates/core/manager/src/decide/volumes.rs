@@ -69,17 +69,23 @@ impl<'a> Creation<'a> {
             token,
             &(new.size_bytes, new.cache, new.limits, &new.labels, new.protected, &new.serial),
         )
-        .in_place(&new.pool, &new.tier);
+        .and_if(new.pool.is_some() || new.tier.is_some(), &(&new.pool, &new.tier));
         let project =
             projects::find(self.view.map, new.project.as_deref().unwrap_or(DEFAULT_PROJECT))?;
         let made = made_before(self.view.map, (&new.name, &project.name), token, seen)?;
         if made.is_none() && self.volumes.iter().all(|other| other.spec.name != new.name) {
             let volume = self.blank(new, token)?;
             projects::check_quota(self.view.map, &project, volume.charge())?;
+            let tier_of = |it: &VolumeRecord| self.view.map.tier_of(self.view.map.pool_of(it));
+            let (tier, size) = (tier_of(&volume), volume.charge().size_bytes);
+            projects::check_tier_quota(self.view.map, &project, &tier, size)?;
             // The others may yet fail, so they only put this one off.
             let others = self.volumes.iter().filter(|it| it.tenancy.project == project.name);
+            let in_tier = others.clone().filter(|it| tier_of(it) == tier);
+            let in_tier = size + in_tier.map(|it| it.charge().size_bytes).sum::<u128>();
             let together = others.map(VolumeRecord::charge).fold(volume.charge(), Charge::plus);
             if projects::check_quota(self.view.map, &project, together).is_ok()
+                && projects::check_tier_quota(self.view.map, &project, &tier, in_tier).is_ok()
                 && self.volumes.len() + self.tallies.len() < MOST_RECORDS
             {
                 self.tallies.extend(projects::tally(&project));
@@ -102,12 +108,19 @@ impl<'a> Creation<'a> {
             let there = self.volumes.iter().filter(|it| self.view.map.pool_of(it) == pool);
             there.map(|it| it.spec.size_bytes).sum()
         };
-        let pool = pools::choose(self.view, (new.pool.as_deref(), new.tier.as_deref()), added)?;
+        let pool = pools::choose(
+            self.view,
+            (new.pool.as_deref(), new.tier.as_deref()),
+            hypervisor,
+            added,
+        )?;
         let view = self.view.of_pool(pool);
         let stripes = stripes_for(&self.config, view.group_count(), new.size_bytes);
         let placer = self.placers.entry(pool);
         let placer = placer.or_insert_with(|| Placer::new(view, self.most_volumes, &self.config));
-        let groups = placer.place((new.size_bytes, stripes), hypervisor, id.0);
+        let groups = placer
+            .spread((new.size_bytes, stripes), &self.config)
+            .unwrap_or_else(|| placer.place((new.size_bytes, stripes), hypervisor, id.0));
         if groups.is_empty() {
             return Err(no_groups());
         }
@@ -324,6 +337,8 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         id: spec.id,
         name: spec.name.clone(),
         project: volume.tenancy.project.clone(),
+        pool: view.map.pool_name(view.map.pool_of(volume)),
+        tier: view.map.tier_of(view.map.pool_of(volume)),
         labels: volume.owners_labels(),
         unfinished: super::unfinished::state(view.map, volume),
         created_at: volume.tenancy.created_at,

@@ -25,6 +25,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         let leads = |group: &_| view.map.groups[group].primary == id;
         status.drives.push(DriveStatus {
             rack: record.rack.clone(),
+            pool: Some(view.map.pool_name(*record.pool)),
             capacity_bytes: bytes(record.capacity_blocks),
             provisioned_bytes: view.map.groups_on(id).map(|it| view.map.provisions.of(it)).sum(),
             duty: view.map.duty(id),
@@ -165,6 +166,7 @@ fn row(
     DriveStatus {
         id: id.map(|id| id.to_string()),
         rack: String::new(),
+        pool: None,
         server: server.to_owned(),
         slot: slot.to_owned(),
         condition,

@@ -16,6 +16,7 @@ mod losses;
 mod notices;
 mod old_maps;
 mod paths;
+mod pools;
 mod schedules;
 mod space;
 mod unfinished;
@@ -79,6 +80,7 @@ pub fn status(
     }
     drives::examine(view, config, &mut status);
     space::examine(view, &mut status);
+    pools::examine(view, &mut status);
     let racks_well = drives::examine_spellings(view, &mut status);
     let need = view.pools().map(|it| balance::need(it, config)).min_by_key(Need::urgency);
     let need = need.unwrap_or(Need::Nothing);
@@ -167,7 +169,9 @@ fn examine_growth(view: View, need: &Need, status: &mut Status) -> bool {
             let up = pool.drives().filter(|it| view.is_up(it.0));
             up.map(|(_, drive)| drive.rack.clone()).collect::<BTreeSet<_>>().len()
         };
-        let racks = view.pools().map(racks).max().unwrap_or(0);
+        let existing =
+            view.pools().filter(|it| it.pool.is_some_and(|it| view.map.pool(it).is_some()));
+        let racks = existing.map(racks).max().unwrap_or(0);
         status.critical(
             format!(
                 "There are no groups yet: drives are up in {racks} of the {COPIES} racks needed."

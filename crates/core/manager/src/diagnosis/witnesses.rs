@@ -29,7 +29,7 @@ pub fn examine(view: View, status: &mut Status) {
              92% full. Until then, losing the shared server in a power cut needs an operator.",
         );
     }
-    for pool in view.pools() {
+    for pool in view.pools().filter(|it| it.pool.is_some_and(|it| view.map.pool(it).is_some())) {
         let drives = pool.drives().filter(|it| view.map.duty(it.0) != Duty::Removed);
         if BTreeSet::from_iter(drives.map(|(_, it)| it.shard.server)).len() == COPIES {
             status.notes.push(format!(

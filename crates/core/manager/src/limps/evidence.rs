@@ -1,14 +1,16 @@
-//! Pools the primaries' timings across groups, and tells a drive, a server and a path apart.
+//! Adds up the primaries' timings across groups, and tells a drive, a server and a path apart.
 //!
 //! Invariant: one rack's word never convicts a server, because a primary with a bad link finds all
 //! its followers late. It takes a second rack, or the server's own timings towards a second rack.
 //! What one rack alone says is held against the path from it. Gateways have no say at all.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_block::DriveId;
 use holdfast_map::{RackId, ServerId};
-use holdfast_wire::lateness::{Lateness, Stage};
+use holdfast_wire::lateness::{Lateness, Stage, THRESHOLDS};
 use rustc_hash::FxHashMap;
 
 use super::series::{Bar, Counts, Norm, Norms, Series};
@@ -40,7 +42,7 @@ type Paths = BTreeMap<RackId, Series>;
 /// Each suspect is listed under its own rack. Its peers are the suspects of the other racks, so that
 /// a whole rack can stand out too.
 #[derive(Default)]
-pub struct Pool {
+pub struct Peers {
     drives: FxHashMap<(RackId, DriveId), Series>,
     /// The way to each server, as the primaries of other racks have timed it.
     as_follower: BTreeMap<Host, Paths>,
@@ -48,7 +50,19 @@ pub struct Pool {
     as_primary: BTreeMap<Host, Paths>,
 }
 
-impl Pool {
+impl Finding {
+    /// Servers come first, then drives, then paths, and of each the gravest.
+    pub fn rank(&self) -> (u8, Reverse<Duration>) {
+        let kind = match self.limper {
+            Limper::Server(_) => 0,
+            Limper::Drive(_) => 1,
+            Limper::Path { .. } => 2,
+        };
+        (kind, Reverse(self.evidence.gravity()))
+    }
+}
+
+impl Peers {
     pub fn add(&mut self, primary: Host, follower: Host, drive: DriveId, lateness: Lateness) {
         let Lateness { operations, blocks, in_drive, on_the_way } = lateness;
         self.drives.entry((follower.rack, drive)).or_default().note(operations, blocks, in_drive);
@@ -63,7 +77,7 @@ impl Pool {
         outward.or_default().note(operations, blocks, delays);
     }
 
-    /// Returns those that stand out: servers, then drives, then paths, and of each the gravest first.
+    /// Returns those that stand out.
     pub fn end_round(&mut self) -> Vec<Finding> {
         let mut findings = self.judge_servers_and_paths();
         let mut suspects = Vec::from_iter(self.drives.iter().filter(|(_, it)| it.is_often_late()));
@@ -78,21 +92,29 @@ impl Pool {
                 .filter_map(|it| judge(Limper::Drive(drive), series, it.outside(rack)));
             findings.extend(found.max_by_key(|it| it.is_lasting));
         }
-        findings.sort_by_key(|Finding { limper, evidence, .. }| {
-            let kind = match limper {
-                Limper::Server(_) => 0,
-                Limper::Drive(_) => 1,
-                Limper::Path { .. } => 2,
-            };
-            (kind, std::cmp::Reverse(evidence.gravity()))
-        });
-
         self.drives.retain(|_, series| series.begin_round());
         for servers in [&mut self.as_follower, &mut self.as_primary] {
             servers.values_mut().for_each(|paths| paths.retain(|_, series| series.begin_round()));
             servers.retain(|_, paths| !paths.is_empty());
         }
         findings
+    }
+
+    /// The drives most of whose writes take a time that the fastest third need for fewer than one in ten. They
+    /// are no limpers if they are so many that they are each other's norm.
+    pub fn slower_kind(&self) -> Option<(Vec<DriveId>, Duration)> {
+        let all =
+            self.drives.iter().filter(|it| it.1.is_steady()).map(|(key, it)| (key.1, it.total()));
+        let mut all = Vec::from_iter(all);
+        all.sort_by(|a, b| a.1.slowness().total_cmp(&b.1.slowness()));
+        let (_, usual) = all.get(all.len().checked_sub(1)? / 3)?;
+        // Beyond the first threshold, one more apart makes it about fourfold.
+        let clear = (0..THRESHOLDS.len()).find(|&it| usual.took_share(it) < 0.1)?;
+        let level = clear + usize::from(clear > 0);
+        let least = *THRESHOLDS.get(level)?;
+        let slow =
+            Vec::from_iter(all.iter().filter(|it| it.1.took_share(level) > 0.5).map(|it| it.0));
+        (!slow.is_empty()).then_some((slow, least))
     }
 
     fn judge_servers_and_paths(&self) -> Vec<Finding> {

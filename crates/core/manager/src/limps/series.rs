@@ -111,7 +111,7 @@ impl Counts {
         self.late[level] as f64 / self.operations.max(1) as f64
     }
 
-    fn took_share(&self, level: usize) -> f64 {
+    pub fn took_share(&self, level: usize) -> f64 {
         self.took[level] as f64 / self.operations.max(1) as f64
     }
 

@@ -21,7 +21,7 @@ use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::Need;
 use crate::decide::founding::Plan;
 use crate::decide::standbys::Candidates;
-use crate::decide::{advice, elections, erasure, limps, notices, placement, rebuild};
+use crate::decide::{advice, elections, erasure, limps, notices, placement, pools, rebuild};
 use crate::etcd::{Priority, Revision};
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Mirror, Record, is_elective, shuffle};
@@ -152,6 +152,9 @@ impl Manager {
         let mut batch = self.plan_rebuilds(now);
         batch.extend(notices::expire(self.view(now)).or_else(|| self.plan_limps(now)));
         batch.extend(self.map.forget_idle_writers());
+        if batch.is_empty() && self.upkeep.pace.room() > 0 {
+            batch = pools::hand_over(self.view(now));
+        }
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
             let idle = self.upkeep.pools.iter().filter(|it| it.1.founding.is_none());
             let longest_due = idle.min_by_key(|it| it.1.survey_at).map(|it| *it.0);

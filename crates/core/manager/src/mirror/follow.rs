@@ -364,7 +364,8 @@ impl Mirror {
         self.trash.extend(volume.trash_ids());
         self.errands.extend(volume.errand.as_ref().map(|_| id));
         self.with_jobs.extend(volume.may_have_a_job().then_some(id));
-        self.accounts.enter(&volume);
+        let pool = self.pool_of(&volume);
+        self.accounts.enter(&volume, pool);
         self.volumes_by_birth.extend(volume.births().map(|it| (it, id)));
         self.volumes.insert(id, volume);
     }

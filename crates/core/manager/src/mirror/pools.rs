@@ -17,6 +17,9 @@ pub struct PoolRecord {
     pub tier: String,
     /// Of the request that created it.
     pub token: u64,
+    /// Its drives are leaving, and its groups go to another pool. They cannot be deleted, since a rebuild of the
+    /// map would take a missing number for a group on silent drives.
+    pub is_deleted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -27,7 +30,7 @@ pub struct Pools {
 
 impl PoolRecord {
     pub fn blank(name: &str) -> Self {
-        Self { name: name.to_owned(), tier: name.to_owned(), token: 0 }
+        Self { name: name.to_owned(), tier: name.to_owned(), token: 0, is_deleted: false }
     }
 
     pub fn id(&self) -> PoolId {
@@ -36,7 +39,7 @@ impl PoolRecord {
 }
 
 impl Pools {
-    /// Only a rebuild of the map moves either, if an earlier one had to guess.
+    /// Only a rebuild of the map moves one, if an earlier rebuild had to guess.
     pub(super) fn move_drive(&mut self, drive: DriveId, from: Option<PoolId>, to: PoolId) {
         self.drives.replace(drive, from, to);
     }
@@ -68,7 +71,23 @@ impl Mirror {
     /// The default pool has a record only once it has been changed.
     pub fn pool(&self, id: PoolId) -> Option<PoolRecord> {
         let blank = || (id == PoolId::DEFAULT).then(|| PoolRecord::blank(PoolId::DEFAULT_NAME));
-        self.pool_records.get(&id).cloned().or_else(blank)
+        self.pool_records.get(&id).cloned().or_else(blank).filter(|it| !it.is_deleted)
+    }
+
+    pub fn is_deleted_pool(&self, id: PoolId) -> bool {
+        self.pool_records.get(&id).is_some_and(|it| it.is_deleted)
+    }
+
+    pub fn deleted_pools(&self) -> impl Iterator<Item = PoolId> + Clone {
+        self.pool_records.iter().filter(|it| it.1.is_deleted).map(|it| *it.0)
+    }
+
+    pub fn is_in_a_deleted_pool(&self, drive: DriveId) -> bool {
+        self.deleted_pools().any(|it| self.pools.drives_in(it).binary_search(&drive).is_ok())
+    }
+
+    pub fn tier_of(&self, id: PoolId) -> String {
+        self.pool_records.get(&id).map_or_else(|| self.pool_name(id), |it| it.tier.clone())
     }
 
     pub fn pool_named(&self, name: &str) -> Option<PoolRecord> {
@@ -77,7 +96,11 @@ impl Mirror {
 
     /// In the order of their names.
     pub fn all_pools(&self) -> Vec<PoolRecord> {
-        let named = self.pool_records.values().filter(|it| it.id() != PoolId::DEFAULT).cloned();
+        let named = self
+            .pool_records
+            .values()
+            .filter(|it| !it.is_deleted && it.id() != PoolId::DEFAULT)
+            .cloned();
         let mut all = Vec::from_iter(named.chain(self.pool(PoolId::DEFAULT)));
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         all
@@ -92,7 +115,8 @@ impl Mirror {
     /// Even of one that only its drives name.
     pub fn pool_name(&self, id: PoolId) -> String {
         let mut said = self.pools.drives_in(id).iter().map(|it| &*self.drives[it].pool_name);
-        (self.pool(id).map(|it| it.name))
+        (self.pool_records.get(&id).map(|it| it.name.clone()))
+            .or_else(|| (id == PoolId::DEFAULT).then(|| PoolId::DEFAULT_NAME.to_owned()))
             .or_else(|| said.find(|it| !it.is_empty()).cloned())
             .unwrap_or_else(|| format!("unknown-{:x}", id.0))
     }

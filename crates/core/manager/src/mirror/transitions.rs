@@ -63,6 +63,13 @@ impl Mirror {
 
     fn check_pool_of_drives(&self, new: &GroupRecord) -> Verdict {
         let old = self.groups.get(&new.id);
+        let may_leave =
+            |old: &GroupRecord| self.is_deleted_pool(*old.pool) && self.provisions.of(old.id) == 0;
+        must!(
+            old.is_none_or(|old| old.pool == new.pool || may_leave(old)),
+            "{} changed pools",
+            new.id
+        );
         for drive in new.drives().filter(|&it| old.is_none_or(|old| !old.lists(it))) {
             let is_of_its_pool = self.pool_of_drive(drive).is_none_or(|it| it == *new.pool);
             must!(is_of_its_pool, "{} would list {drive}, which is of another pool", new.id);
@@ -77,7 +84,6 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) -> Verdict {
         new.config == old.config && new.advice > old.advice && new.differs_only_in_advice(old);
     must!(new.config > old.config || is_advice, "{id} changed without a new config");
     must!(new.origin == old.origin, "{id} was founded anew");
-    must!(new.pool == old.pool, "{id} changed pools");
     let has_distinct_members = |group: &GroupRecord| {
         let drives: BTreeSet<_> = group.members.iter().map(|member| member.drive).collect();
         drives.len() == group.members.len()

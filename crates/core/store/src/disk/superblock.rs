@@ -263,6 +263,14 @@ impl Superblock {
     }
 }
 
+/// The pool that a drive names in its first blocks, if one of them is a sound superblock.
+pub fn pool_in(blocks: &[u8]) -> Option<String> {
+    blocks.chunks_exact(BLOCK_BYTES).find_map(|block| match Superblock::decode(block) {
+        Found::Valid(superblock) => Some(superblock.pool),
+        _ => None,
+    })
+}
+
 /// Of a block that has decoded as valid.
 pub fn format_of(block: &[u8]) -> u32 {
     Fields::ref_from_prefix(block).expect("it has the fields").0.format.get()

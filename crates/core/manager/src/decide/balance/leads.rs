@@ -38,6 +38,10 @@ pub fn even_out(view: View) -> Vec<GroupRecord> {
     for group in view.groups() {
         shares.entry(group.members[0].drive).or_default().excess += 1.0;
     }
+    // Until a deleted pool's drives have been emptied.
+    if view.groups().any(|it| !view.has_all_members_of(it)) {
+        return Vec::new();
+    }
     let uneven = shares.iter().filter(|(_, share)| !share.is_tolerable());
     let concerned: BTreeSet<_> = uneven.flat_map(|(&drive, _)| map.groups_on(drive)).collect();
 
@@ -59,7 +63,8 @@ pub fn even_out(view: View) -> Vec<GroupRecord> {
         shares.entry(next.members[0].drive).or_default().excess += 1.0;
         Some(next)
     };
-    concerned.iter().map(|id| &map.groups[id]).filter_map(pass_on).take(MOST_AT_ONCE).collect()
+    let groups = concerned.iter().map(|id| &map.groups[id]).filter(|it| view.includes(*it.pool));
+    groups.filter_map(pass_on).take(MOST_AT_ONCE).collect()
 }
 
 /// A lost server's copies are pulled from their groups' primaries. Rebuilds, and the dissolving of

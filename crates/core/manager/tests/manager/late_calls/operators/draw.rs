@@ -104,6 +104,7 @@ pub fn draw(dice: &mut Dice, volumes: &[VolumeInfo]) -> Option<Request> {
             0 => {
                 let quota = Quota { size_bytes: None, volumes: most, snapshots: most };
                 Request::Project(ProjectRequest::Create(NewProject {
+                    tier_quotas: Default::default(),
                     name,
                     quota,
                     trash_seconds: None,
@@ -115,7 +116,7 @@ pub fn draw(dice: &mut Dice, volumes: &[VolumeInfo]) -> Option<Request> {
                     NewQuota { size_bytes: None, volumes: Some(most), snapshots: Some(most) };
                 Request::Project(ProjectRequest::Set {
                     name,
-                    settings: ProjectSettings { quota, trash_seconds: None },
+                    settings: ProjectSettings { quota, ..Default::default() },
                 })
             }
             2 => Request::Project(ProjectRequest::Delete { name }),

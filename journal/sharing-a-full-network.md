@@ -70,13 +70,14 @@ All but the first are from builds before the last changes. The slow server is ri
 
 ## A site returns
 
-The power returns into five times what the network carries, for 8 s. One server adds 10 ms to all that it sends, and 1% of the drives are dead. Each server has one drive. This was run before losses steered.
+The power returns into five times what the network carries, for 8 s. With 1,000 servers it is 6.5 times. One server adds 10 ms to all that it sends, and 1% of the drives are dead. Each server has one drive. The first row is from before losses steered. The second has a quarter of the first's network for each server.
 
 | Servers; volumes | The dead drives' groups | Changes of groups | Of the wire, under load | Drained ÷ needed | Longest stall, s |
 |---|--:|--:|--:|--:|--:|
 | 300; 39,900 | 96 | 140 | 34% | 1.4 | 17 |
+| 1,000; 8,000 | 320 | 340 | 46% | 3.0 | 12 |
 
-Every promise was kept, and all that was saved was read back. But 4% of the packets were lost and 4,278 connections broke, as about 100,000 were made at once.
+Every promise was kept, and all that was saved was read back. But 4 to 6% of the packets were lost, and 4,278 and 9,391 connections broke, as all were made at once. The visitors had not all made a commit when the load ended.
 
 A roll call now asks 24 peers and those that are missing, where it asked all. We did not measure that by itself.
 
@@ -88,6 +89,7 @@ A roll call now asks 24 peers and those that are missing, where it asked all. We
 | Holding the funnel short from its present width | It took five round trips to bind, and steady volumes' p99 in a surge was 81 ms. It now falls at once to half of what is in use. |
 | No discount for prompt work at all | That p99 was 51 ms, over its limit of 50. |
 | Narrowing a link only if its quickest answer in 0.4 s was late | No gain in the simulator. Not kept. |
+| Taking a gateway's complaints from `lag.rs` | That counts only answers. A lane whose servers were all silent complained of each, and a test failed. |
 | Deleting the state of an overload (`scheduler/overload.rs`) | Not tried. Steady volumes need the short queue, and slow paths the long one. It now steers the funnel alone. |
 
 ## What is left
@@ -95,5 +97,5 @@ A roll call now asks 24 peers and those that are missing, where it asked all. We
 - Resent writes, the opening of streams, and prods of late followers pass no gate. Catching up keeps its own rule. A rebuild beside an overload has not been run.
 - When a site returns, handshakes, searches and grants take most of the wire for seconds.
 - A path that is both long and very uneven is not taken for distance.
-- The gateway has two estimates of delay, and not one: pings' (`lag.rs`), and writes' with their drives (`lateness.rs`).
+- The gateway still has three estimates of delay: of answered pings (`lag.rs`), of those that are owed too (`silences.rs`), and of writes with their drives (`lateness.rs`).
 - Reads and writes have a funnel each, so one scan gets as much as all of its lane's writers.

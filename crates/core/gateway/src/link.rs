@@ -38,6 +38,8 @@ pub struct Link {
     asked: Option<Time>,
     /// When the first ping since the last echo was sent.
     owed_since: Option<Time>,
+    /// When the last echo came, and how long it had been owed.
+    delay: (Time, Duration),
     /// When it last answered a request. In an overload, echoes queue behind the data.
     pub heard: Time,
     /// Volumes with a flush that waits for the next echo.
@@ -58,6 +60,7 @@ impl Link {
             needed: Some(now + FIRST_NEED),
             asked: None,
             owed_since: None,
+            delay: (now, Duration::ZERO),
             heard: now,
             listeners: BTreeSet::new(),
             alarm: Alarm::default(),
@@ -66,6 +69,16 @@ impl Link {
 
     pub fn is_down(&self) -> bool {
         self.down_since.is_some()
+    }
+
+    /// How long the shard takes to answer, at least. `None` if it is down, or if nothing shows how it
+    /// is doing at present.
+    pub fn delay(&self, now: Time, timing: &Timing) -> Option<Duration> {
+        let (echoed, last) = self.delay;
+        let has_just_spoken = now - echoed.max(self.heard) < timing.doubt * 4;
+        let owed = self.owed_since.map(|since| now - since);
+        let owed = owed.or(has_just_spoken.then_some(Duration::ZERO))?;
+        (!self.is_down()).then(|| last.max(owed))
     }
 
     pub fn wake_by(&mut self, at: Time, timers: &mut Timers) {
@@ -100,6 +113,7 @@ impl Link {
         timers: &mut Timers,
     ) -> BTreeSet<VolumeId> {
         self.vouched = self.vouched.max(vouched);
+        self.delay = (now, self.owed_since.map_or(self.delay.1, |since| now - since));
         (self.owed_since, self.down_since) = (None, None);
         let is_stale = vouched.is_some() && self.renew_at(timing) <= now;
         self.stale_since = self.stale_since.or(Some(now)).filter(|_| is_stale);

@@ -169,8 +169,7 @@ impl Routes {
             let timing = &stretched(timing, lag);
             let silence = link.doubt(now, trouble, timing, outbox, timers);
             is_overdue |= silence > lag || link.is_down();
-            unheard_for =
-                self.silences.complaint(now, shard.server, silence, self.lag.usual(), timing);
+            unheard_for = self.silences.complaint(now, shard.server, silence, &self.links, timing);
         }
         if !is_overdue {
             return;

@@ -168,6 +168,8 @@ These came from reading the rest of recovery against the new rules. Each has a t
 - **A delta kept any block of its own epoch,** which is stale if the witness has been relieved and invited again.
 - **A lane learnt of new members only from a new epoch.** It is now sent the route with each change.
 
+Lanes share word among the groups on the same shards, and knew a group's shards by its epoch. So a change ends the stints of the copies that take it.
+
 One wrong guess showed in the counts. A primary with four counted copies was at rest, so a manager sometimes removed the source of a move before the primary's next tick, and the group peered.
 
 ## What is left
@@ -176,3 +178,7 @@ One wrong guess showed in the counts. A primary with four counted copies was at 
 - The lead of a group that has a witness moves by peering, and so does that of a primary which limps.
 - A lane whose connection to the heir died unnoticed, as after a silent cut, opens its streams again.
 - A rebuild of the map cannot see that a change was saved, since drives do not describe `settled`. So it waits for the dropped copy in the few cases in which it would for a drop that had not served.
+- Once in about 300 seeds of `loss`, a former witness kept its delta to the end, with nothing lost. The group's copies kept meeting lost blocks, and one went on needing every drive. The likely cause is that
+  `Damage::is_asking_again` is cleared only when there is no suspect at all. The seed no longer does it, and a hundred seeds from before this work did not either, which settles nothing.
+- The searches of every profile ran before lanes shared word, and before a return was paced by suggestions. They should be run again, and `endurance` was not among them.
+- No commit wait has been timed on real processes.

@@ -312,3 +312,19 @@ fn an_idle_stream_finds_out_that_the_heir_was_never_given_it() {
     rig.settle();
     assert!(rig.groups[0].stream.is_some());
 }
+
+/// If the primary failed, only its present followers could say who had taken over.
+#[test]
+fn a_lane_asks_for_the_route_when_its_stream_opens_under_a_later_config() {
+    let messages_to_reopen_in = |config| {
+        let mut rig = Rig::new();
+        assert_eq!(rig.ask(read(0)), filled(0));
+        let (before, group) = (rig.messages, &mut rig.groups[0]);
+        group.cut_power();
+        (group.route.record.config, group.epoch.config) = (config, config);
+        rig.pass(2);
+        assert!(rig.groups[0].stream.is_some());
+        rig.messages - before
+    };
+    assert_eq!(messages_to_reopen_in(2), messages_to_reopen_in(1) + 1);
+}

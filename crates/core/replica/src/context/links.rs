@@ -247,7 +247,7 @@ impl Links {
 
     /// Says whether it has given a peer up. All copies must then be ticked straight afterwards.
     pub fn tick(&mut self, now: Time, timing: &Timing, post: &mut Post) -> bool {
-        let mut has_given_up = false;
+        let (mut has_given_up, mut needs_roll_call) = (false, false);
         // Peers that have been given up are not timed, so an overload could otherwise hide itself.
         let (median, most_are_overdue) = self.survey(now, timing);
         self.common_delay = median.max(self.tick_delays[0].min(self.tick_delays[1]));
@@ -270,11 +270,12 @@ impl Links {
             let is_of_use = short < timing.silence || now - self.roll_call >= timing.patience();
             let is_unheard = !link.is_given_up
                 && link.silence(now).min(now - self.roll_call) >= total_silence / 3;
-            if (is_of_use && link.needs_roll_call(now, short, self.roll_call))
-                || (is_congested && is_unheard)
-            {
-                self.call_the_roll(now, timing, post);
-            }
+            needs_roll_call |= (is_of_use && link.needs_roll_call(now, short, self.roll_call))
+                || (is_congested && is_unheard);
+        }
+        // Only now, since nobody can be judged by a call that has yet to be answered.
+        if needs_roll_call {
+            self.call_the_roll(now, timing, post);
         }
         has_given_up
     }

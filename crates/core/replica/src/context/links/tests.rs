@@ -318,5 +318,6 @@ fn a_roll_call_asks_a_sample_of_a_large_fleet_and_still_tells_who_is_silent() {
     }
     assert_eq!(watcher.time_to_give_up(&others, false), 80);
     let asked = watcher.links.peers.values().filter(|it| it.pinged > at(1000)).count();
-    assert!((24..=26).contains(&asked), "{asked}");
+    // There are two calls, since the first finds the other shard of that server silent too.
+    assert!((24..=2 * 24 + 2).contains(&asked), "{asked}");
 }

@@ -50,7 +50,10 @@ pub fn decide(
             }
         }
         PoolRequest::Delete { name } => {
-            if first_token.is_some() && *first_token != map.pool_named(name).map(|it| it.token) {
+            let token = map.pool_named(name).map(|it| it.token);
+            if map.is_deleted_pool(PoolId::named(name))
+                || first_token.is_some() && *first_token != token
+            {
                 return Ok(Step::Done(Response::Done {}));
             }
             let pool = find(map, name)?;

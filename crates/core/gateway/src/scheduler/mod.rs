@@ -312,7 +312,7 @@ impl Scheduler {
             self.called.filter(|&(who, id)| who == sender && needed.clone().any(|it| it == id));
         for id in needed {
             if self.opens_at(id) > now || !(call.is_some() || self.line(id).is_empty()) {
-                self.line(id).join(volume, sender, since);
+                self.line(id).join(now, volume, sender, since);
                 self.contended.insert(id);
                 return false;
             }
@@ -399,7 +399,7 @@ impl Scheduler {
         self.called = None;
         let id = self.contended.iter().copied().find(|&id| self.opens_at(id) <= now)?;
         let line = self.line(id);
-        let sender = line.call().expect("it is contended");
+        let sender = line.call(now).expect("it is contended");
         if line.is_empty() {
             self.contended.remove(&id);
         }

@@ -1,0 +1,231 @@
+//! A manager's word, which a gateway shows to servers, of what it may do with one volume.
+//!
+//! Invariant: only managers and servers have the key, and a server needs nothing else to judge a
+//! permit, so it works while managers are away. A permit ends when managers raise the volume's fence
+//! in its groups. docs/operating/security.md explains that.
+
+use std::fmt;
+
+use hmac::{Hmac, KeyInit, Mac};
+use holdfast_block::{GroupId, LayerId, Layers, OBJECT_BYTES, ObjectKey, VolumeId};
+use holdfast_format::Release;
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+
+use crate::{GatewayId, MapVersion, ReceiptKey, Source};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit {
+    pub gateway: GatewayId,
+    pub volume: VolumeId,
+    pub groups: Vec<GroupId>,
+    pub right: Right,
+    /// The other ends of the volume's migration, to which servers will relay.
+    pub peers: Vec<GatewayId>,
+    /// Of the map that gave it. Drives that take writes under it can then expose an older map.
+    pub map_version: Option<MapVersion>,
+}
+
+impl Permit {
+    pub fn stripe_in(&self, group: GroupId) -> Option<Stripe> {
+        let place = self.groups.iter().position(|&id| id == group)?;
+        Some(Stripe { place, among: self.groups.len() })
+    }
+}
+
+/// One group's share of a volume's objects. Without it, every group could be given all of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Stripe {
+    place: usize,
+    among: usize,
+}
+
+impl Stripe {
+    pub fn has(self, object_index: u32) -> bool {
+        object_index as usize % self.among == self.place
+    }
+
+    pub(crate) fn first_object(self) -> u64 {
+        self.place as u64
+    }
+
+    /// Its next object, beyond the `skipped` objects of the volume that follow this one.
+    pub(crate) fn object_after(self, object_index: u32, skipped: u32) -> u64 {
+        u64::from(object_index) + (u64::from(skipped) + 1).next_multiple_of(self.among as u64)
+    }
+
+    /// Whether one of the parent's groups has all the objects beneath it.
+    pub(crate) fn lies_on_one_group_of(self, parent: &Source) -> bool {
+        self.among.is_multiple_of(parent.groups.len())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Right {
+    /// To open streams in this generation, and so to fence out every earlier one. It holds until
+    /// a later generation opens, or managers end this one.
+    Attachment { generation: u64, scope: Scope },
+    /// To follow the volume's groups, and ask its owner.
+    Visit,
+    /// To read the sealed layers beneath a clone. It outlasts `shape`, unless the snapshot that is
+    /// deleted has been cloned: managers then end all such permits, and renew those still needed.
+    /// It is good only with a [`Pass`](crate::Pass) from the clone, which was in `clone_shape`.
+    /// Attestations cost a server much, so only a clone that `is_flattening` gets them.
+    Parent {
+        layers: Layers,
+        size_bytes: u64,
+        shape: u64,
+        clone: VolumeId,
+        clone_shape: u64,
+        is_flattening: bool,
+    },
+    /// To read a snapshot until the volume's shape changes, and see where others differ from it.
+    Export { layers: Layers, shape: u64 },
+}
+
+impl Right {
+    /// In which a right to read sealed layers was given.
+    pub fn shape(&self) -> Option<u64> {
+        match *self {
+            Self::Parent { shape, .. } | Self::Export { shape, .. } => Some(shape),
+            Self::Attachment { .. } | Self::Visit => None,
+        }
+    }
+}
+
+/// Where an attachment may read and write. It bounds the space that a hypervisor can take, and hides
+/// the snapshots that a rollback has left behind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    pub size_bytes: u64,
+    /// The writing layer, and those that show through it. They only grow during one attachment.
+    pub layers: Layers,
+    /// A clone's. Its layer 0 is kept for copies of them.
+    pub parents: Vec<Source>,
+    /// It is flattening the clone, and so may write those copies although layer 0 is sealed. As with
+    /// [`Right::Parent`], that holds until permits from this shape of the volume are ended.
+    pub underlay_shape: Option<u64>,
+    /// The clone's shape when it had last dropped those copies. Nothing that was copied before counts.
+    pub copies_since: u64,
+    /// The first start of the gateway's tenure. An earlier one may be a twin that is still running.
+    pub tenure: u64,
+}
+
+impl Scope {
+    pub fn covers(&self, object: ObjectKey, is_underlay: bool) -> bool {
+        u64::from(object.index) * (OBJECT_BYTES as u64) < self.size_bytes
+            && self.layers.contains(object.layer)
+            && match object.layer {
+                LayerId(0) => is_underlay || self.parents.is_empty(),
+                _ => !is_underlay,
+            }
+    }
+
+    /// Permits may arrive out of order, and a late one must not refuse what is on its way.
+    pub fn widen(&mut self, other: &Self) {
+        self.size_bytes = self.size_bytes.max(other.size_bytes);
+        self.layers = Layers::union([&self.layers, &other.layers].into_iter());
+        self.underlay_shape = self.underlay_shape.max(other.underlay_shape);
+        self.copies_since = self.copies_since.max(other.copies_since);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag([u8; 16]);
+
+/// One tag that stands for many. It takes all of them to make it.
+impl std::iter::Sum for Tag {
+    fn sum<I: Iterator<Item = Self>>(tags: I) -> Self {
+        Self(tags.fold(0, |sum, tag| sum ^ u128::from_le_bytes(tag.0)).to_le_bytes())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed {
+    pub permit: Permit,
+    tag: Tag,
+}
+
+/// Lets a gateway prove that the map has had this version. Without such proof, any gateway could
+/// stop the managers by claiming that the map is old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapReceipt {
+    pub version: MapVersion,
+    tag: Tag,
+}
+
+#[derive(Clone)]
+pub struct PermitKey(Hmac<Sha256>);
+
+impl PermitKey {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self(Hmac::new_from_slice(&secret).expect("HMAC takes a key of any length"))
+    }
+
+    pub fn sign(&self, permit: Permit) -> Signed {
+        Signed { tag: tag_of(self.mac("permit", &permit)), permit }
+    }
+
+    pub fn verify<'a>(&self, Signed { permit, tag }: &'a Signed) -> Option<&'a Permit> {
+        let is_genuine = self.mac("permit", permit).verify_truncated_left(&tag.0).is_ok();
+        is_genuine.then_some(permit)
+    }
+
+    pub fn receipt(&self, version: MapVersion) -> MapReceipt {
+        MapReceipt { version, tag: tag_of(self.mac("map version", &version)) }
+    }
+
+    pub fn has_given(&self, MapReceipt { version, tag }: MapReceipt) -> bool {
+        self.mac("map version", &version).verify_truncated_left(&tag.0).is_ok()
+    }
+
+    pub fn for_saved_receipts(&self) -> ReceiptKey {
+        ReceiptKey::new(&tag_of(self.mac("saved receipts", &())).0)
+    }
+
+    pub(crate) fn tag(&self, purpose: &str, value: &impl Serialize) -> Tag {
+        tag_of(self.mac(purpose, value))
+    }
+
+    pub(crate) fn has_tagged(&self, purpose: &str, value: &impl Serialize, tag: Tag) -> bool {
+        self.mac(purpose, value).verify_truncated_left(&tag.0).is_ok()
+    }
+
+    pub(crate) fn digest(&self, block: &[u8]) -> Tag {
+        tag_of(self.mac("block", &()).chain_update(block))
+    }
+
+    /// Tags are stored, and are checked by other builds, so the bytes must not depend on the build.
+    fn mac(&self, purpose: &str, value: &impl Serialize) -> Hmac<Sha256> {
+        let (release, bytes) = Release::earliest_for(&(purpose, value));
+        // One release's bytes can be another value's in the next. No purpose's bytes begin with 0.
+        let prefix = if release == Release::ONE { &[][..] } else { &[0, release.number()] };
+        self.0.clone().chain_update(prefix).chain_update(bytes)
+    }
+}
+
+fn tag_of(mac: Hmac<Sha256>) -> Tag {
+    Tag(*mac.finalize().into_bytes().first_chunk().expect("SHA-256 is longer"))
+}
+
+impl fmt::Debug for PermitKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PermitKey(secret)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_format::Since;
+
+    use super::*;
+
+    #[test]
+    fn a_tag_outlasts_a_new_field_and_covers_it() {
+        let key = PermitKey::new([1; 32]);
+        let of_release_1 = tag_of(key.0.clone().chain_update(b"\x04test\x07"));
+        assert!(key.has_tagged("test", &(7u8, Since::<2, u8>(0)), of_release_1));
+        assert!(!key.has_tagged("test", &(7u8, Since::<2, u8>(1)), of_release_1));
+        assert!(!key.has_tagged("test", &Since::<2, u8>(7), of_release_1));
+    }
+}

@@ -1,0 +1,114 @@
+//! What a gateway leaves in a used ring's flags, of which a driver heeds only the lowest bit. It goes
+//! wherever the guest's memory does.
+//!
+//! Invariant: running and saved guests carry these values from one release to the next, so none ever changes.
+
+use std::sync::atomic::{AtomicU16, Ordering, fence};
+
+use virtio_queue::Error::{GuestMemory, VolatileMemoryError};
+use vm_memory::{Bytes, GuestAddress, GuestMemoryBackend, VolatileMemory};
+
+use crate::Error;
+use crate::memory::Memory;
+
+/// Another lane gets in the way once in a long while. A guest could do so for ever.
+const TRIES: usize = 64;
+const NO_KICKS: u16 = 1;
+const LOST: u16 = 0xdead & !NO_KICKS;
+const SERVED: u16 = 0x4e00;
+const UNSENT: u16 = 0x4e02;
+const STALE: u16 = 0x57a0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    /// As the driver made it, or as release 2 left it.
+    None,
+    /// A gateway has run the ring.
+    Served,
+    /// One has changed pages during a migration, and only a log that may die with this disk's connection says which.
+    Unsent,
+    /// The guest has lost this disk.
+    Lost,
+    /// And it came without pages that a gateway had changed, so it must not run.
+    Stale,
+}
+
+impl Mark {
+    fn from_flags(flags: u16) -> Self {
+        match flags & !NO_KICKS {
+            LOST => Self::Lost,
+            SERVED => Self::Served,
+            UNSENT => Self::Unsent,
+            STALE => Self::Stale,
+            _ => Self::None,
+        }
+    }
+
+    fn flags(self) -> u16 {
+        match self {
+            Self::None => 0,
+            Self::Served => SERVED,
+            Self::Unsent => UNSENT,
+            Self::Lost => LOST,
+            Self::Stale => STALE,
+        }
+    }
+}
+
+/// Where a ring has them. Another of the guest's disks may change the mark at any time, from another thread.
+#[derive(Clone, Copy)]
+pub struct Flags(pub(super) GuestAddress);
+
+impl Flags {
+    pub fn mark(self, memory: &Memory) -> Result<Mark, Error> {
+        let flags = memory.ram.load(self.0, Ordering::Acquire).map_err(GuestMemory)?;
+        Ok(Mark::from_flags(u16::from_le(flags)))
+    }
+
+    /// Nothing takes the place of [`Mark::Lost`] or [`Mark::Stale`].
+    pub fn set(self, memory: &Memory, new: Mark) -> Result<(), Error> {
+        self.remark(memory, new, |old| !matches!(old, Mark::Lost | Mark::Stale))
+    }
+
+    /// It leaves anything else alone. A kernel that takes over from another may have reused the ring's memory
+    /// before it resets the disk.
+    pub fn replace(self, memory: &Memory, old: Mark, new: Mark) -> Result<(), Error> {
+        self.remark(memory, new, |found| found == old)
+    }
+
+    pub(super) fn want_kicks(self, memory: &Memory, wanted: bool) -> Result<(), Error> {
+        self.update(memory, |flags| flags & !NO_KICKS | u16::from(!wanted))
+    }
+
+    fn remark(
+        self,
+        memory: &Memory,
+        new: Mark,
+        gives_way: impl Fn(Mark) -> bool,
+    ) -> Result<(), Error> {
+        self.update(memory, |flags| match gives_way(Mark::from_flags(flags)) {
+            true => new.flags() | flags & NO_KICKS,
+            false => flags,
+        })
+    }
+
+    fn update(self, memory: &Memory, new: impl Fn(u16) -> u16) -> Result<(), Error> {
+        let place = memory.ram.get_slice(self.0, size_of::<u16>()).map_err(GuestMemory)?;
+        let flags = place.get_atomic_ref::<AtomicU16>(0).map_err(VolatileMemoryError)?;
+        let mut found = flags.load(Ordering::SeqCst);
+        for _ in 0..TRIES {
+            let wanted = new(u16::from_le(found)).to_le();
+            if wanted == found {
+                return Ok(());
+            }
+            match flags.compare_exchange(found, wanted, Ordering::SeqCst, Ordering::SeqCst) {
+                Ok(_) => {
+                    fence(Ordering::SeqCst);
+                    return memory.mark_changed(self.0, size_of::<u16>());
+                }
+                Err(now) => found = now,
+            }
+        }
+        Err(Error::Protocol("the guest keeps writing a used ring's flags"))
+    }
+}

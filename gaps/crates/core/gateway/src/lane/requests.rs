@@ -1,0 +1,130 @@
+//! A request's way from its client to its volume, or to the volume's holder.
+//!
+//! Invariant: it goes where its client's [`Access`] says, and nothing here judges a client.
+
+use holdfast_block::{Time, VolumeId};
+
+use super::{Client, Lane};
+use crate::attachment::Access;
+use crate::context::Rare;
+use crate::relay::Visit;
+use crate::stream::{Caller, ClientCall, Waiting};
+use crate::volume::Volume;
+use crate::{ClientId, Error, Pin, Request};
+
+impl Lane {
+    /// Submit only while this holds, and memory stays bounded and rate limits are kept.
+    pub fn has_room(&self, id: ClientId) -> bool {
+        let Some(client) = self.clients.get(&id) else { return true };
+        let limits = &self.cx.config.limits;
+        let waiting_bytes = self.parked.used_bytes(client.volume)
+            + self.visits.get(&client.volume).map_or(0, Visit::used_bytes);
+        let volume = self.volumes.get(&client.volume);
+        if waiting_bytes >= limits.guaranteed_bytes
+            || volume.is_some_and(|volume| volume.must_wait(&self.cx))
+        {
+            return false;
+        }
+        let used_bytes = volume.map_or(0, Volume::used_bytes);
+        used_bytes < limits.guaranteed_bytes
+            || (used_bytes < limits.volume_bytes && self.used_bytes < limits.lane_bytes)
+    }
+
+    /// Whether the client's data should be moved only a little at a time, since others are waiting for the thread.
+    pub fn makes_way(&self, id: ClientId) -> bool {
+        let volume = self.clients.get(&id).and_then(|it| self.volumes.get(&it.volume));
+        volume.is_some_and(|it| it.makes_way(&self.cx))
+    }
+
+    pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
+        self.take_request(now, (id, tag), request, None, false);
+    }
+
+    /// For a client that does not tell its guest of a want of space, but tries again. With a `pin`,
+    /// the request is a part of the write that it came with.
+    pub fn submit_rest(
+        &mut self,
+        now: Time,
+        id: ClientId,
+        tag: u64,
+        request: Request,
+        pin: Option<&Pin>,
+    ) {
+        self.take_request(now, (id, tag), request, pin, true);
+    }
+
+    fn take_request(
+        &mut self,
+        now: Time,
+        (id, tag): (ClientId, u64),
+        request: Request,
+        pin: Option<&Pin>,
+        waits_for_space: bool,
+    ) {
+        self.set_time(now);
+        let Some(client) = self.clients.get(&id) else { return };
+        let stamp = self.cx.meter.arrive(now, client.volume, &request);
+        let pin = pin.map(Pin::key);
+        self.route(Waiting {
+            caller: ClientCall { client: id, tag, stamp, receipt: None, pin, waits_for_space },
+            request,
+        });
+    }
+
+    pub(super) fn route(&mut self, waiting: Waiting) {
+        let id = waiting.caller.client;
+        let Some(&client @ Client { volume, .. }) = self.clients.get(&id) else {
+            return self.cx.meter.abandon(waiting.caller.stamp);
+        };
+        let is_write = waiting.request.is_write();
+        match client.access {
+            Access::ReadOnly if is_write => {
+                waiting.caller.answer(&mut self.cx, Err(Error::ReadOnly))
+            }
+            Access::Direct | Access::ReadOnly => self.start(client, waiting),
+            Access::Watched => {
+                if is_write {
+                    self.announce_write(id, volume);
+                }
+                self.start(client, waiting);
+            }
+            Access::Relayed if !is_write && self.parked.of(volume).next().is_none() => {
+                let visit = self.visits.get_mut(&volume).expect("a successor has a visit");
+                visit.submit(&mut self.cx, waiting);
+            }
+            Access::Relayed | Access::Parked => {
+                self.parked.push(volume, waiting);
+                self.cx.has_news = true;
+            }
+            Access::Revoked => waiting.caller.answer(&mut self.cx, Err(Error::Revoked)),
+            Access::Barred => waiting.caller.answer(&mut self.cx, Err(Error::Barred)),
+        }
+    }
+
+    /// Hands a request to its volume, unless it must follow an earlier one.
+    fn start(&mut self, client: Client, Waiting { mut caller, request }: Waiting) {
+        if self.must_follow(client.volume, &request)
+            || self.open_reads.hold_up(caller.client, &request)
+        {
+            self.cx.rare.count(Rare::RequestFollowed);
+            return self.parked.push(client.volume, Waiting { caller, request });
+        }
+        let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
+        if !volume.is_ready_for(&mut self.cx, Caller::Client(caller), &request) {
+            self.parked.push(client.volume, Waiting { caller, request });
+            return self.finish_half_done(client.volume, true);
+        }
+        caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);
+        caller.receipt =
+            caller.receipt.or(self.open_reads.begin(client.volume, caller.client, &request));
+        self.last_was_write = request.is_write();
+        self.with_volume(client.volume, |volume, cx| {
+            volume.submit(cx, Caller::Client(caller), client.origin, request);
+        });
+    }
+
+    /// Looks again at each parked request. Those that must still wait are parked again.
+    pub(super) fn unpark(&mut self, volume: VolumeId) {
+        self.parked.take(volume).into_iter().for_each(|waiting| self.route(waiting));
+    }
+}

@@ -1,0 +1,276 @@
+//! The part of a guest's request that one message can carry.
+//!
+//! Invariant: a piece lies within one object, and its data is whole blocks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_block::{
+    BLOCK_BYTES, Block, BlockSet, ChecksumKey, Content, Extent, LayerId, Layers, Padding, Time,
+    Unmergeable,
+};
+use holdfast_map::{CopyProof, Grant, Source};
+
+use crate::flow::{self, Class};
+use crate::parent_read::RequestKey;
+use crate::parent_read::{ParentRead, Purpose};
+use crate::scheduler::Direction;
+use crate::{GuestId, Origin};
+
+pub struct Piece {
+    pub request: RequestKey,
+    pub extent: Extent,
+    pub work: Work,
+    /// How many answers to it have failed their checksums.
+    pub bad_answers: u8,
+    /// It began as a patch.
+    pub merged: bool,
+    /// As a patch it was sent on an earlier stream, where it may have taken effect.
+    pub is_repeat: bool,
+    /// Only for work that reads, and for zeros until a clone's parents have been asked about them.
+    pub beneath: Option<Arc<Beneath>>,
+    /// A clone's parents are being asked what they have in its place.
+    pub awaits_parents: bool,
+    /// It is zeros, and they may have data there.
+    pub covers_parents: bool,
+    pub class: Class,
+    /// When it reached its stream.
+    pub since: Time,
+    /// How many light pieces have been put before it.
+    pub times_passed: u8,
+    /// Only for [`Ack::CopyUp`].
+    pub proof: Option<Arc<CopyProof>>,
+    pub sight: Sight,
+}
+
+/// What a read asks beyond its own blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sight {
+    Own,
+    /// How far off the next object is.
+    Ahead,
+    /// The same, for its request's zeros. Those from its object on wait for the answer.
+    Scout,
+}
+
+#[derive(Clone)]
+pub enum Work {
+    Read {
+        with_data: bool,
+        reader: Origin,
+    },
+    /// Whole blocks. Without data, zeros.
+    Write {
+        data: Option<Bytes>,
+        ack: Ack,
+    },
+    /// It begins or ends inside a block. It becomes a write once its padding has been replaced by
+    /// what those blocks hold.
+    Patch {
+        padded: Bytes,
+        padding: Padding,
+        ack: Ack,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ack {
+    /// Once every counted copy holds it and it has been retained for this guest.
+    WhenHeld(GuestId),
+    WhenDurable,
+    /// Likewise, but only to slow a burst down. The primary still reports when it is held, so that
+    /// the stream's window goes on timing the network and not the drives.
+    Paced,
+    /// Likewise, but it is the rest of a half-done write that others wait for. If it is refused, it is
+    /// sent again as a resend, which cannot be.
+    Insisted,
+    /// Likewise, but the write is the gateway's own, and copies a clone's parents.
+    CopyUp,
+}
+
+/// Where a read looks for a block that its own layer lacks. Each piece keeps the one it began with.
+pub struct Beneath {
+    pub layers: Layers,
+    pub sources: Option<Arc<[Source]>>,
+}
+
+impl Beneath {
+    /// `None` spares a volume with no history any cost.
+    pub fn new(layers: &Layers, sources: Option<Arc<[Source]>>) -> Option<Arc<Self>> {
+        let is_needed = sources.is_some() || !layers.is_empty();
+        is_needed.then(|| Arc::new(Self { layers: layers.clone(), sources }))
+    }
+
+    /// What showed through `layer` while it was being written, given what shows through now.
+    pub fn of_layer(present: &Option<Arc<Self>>, layer: LayerId) -> Option<Arc<Self>> {
+        match present {
+            Some(it) if it.layers.highest() >= Some(layer) => {
+                let lower = it.layers.iter().take_while(|&it| it < layer);
+                Self::new(&lower.collect(), it.sources.clone())
+            }
+            _ => present.clone(),
+        }
+    }
+
+    pub fn granted(grant: &Grant) -> Option<Arc<Self>> {
+        let sources = &grant.backing.sources;
+        Self::new(&grant.volume.below, (!sources.is_empty()).then(|| sources[..].into()))
+    }
+}
+
+impl Work {
+    pub fn moves_data(&self) -> bool {
+        !matches!(self, Self::Read { with_data: false, .. } | Self::Write { data: None, .. })
+    }
+}
+
+pub fn overlap(a: Extent, b: Extent) -> bool {
+    a.object.index == b.object.index && a.first < b.first + b.count && b.first < a.first + a.count
+}
+
+impl Piece {
+    pub fn new(
+        request: RequestKey,
+        extent: Extent,
+        work: Work,
+        beneath: &Option<Arc<Beneath>>,
+    ) -> Self {
+        assert!(extent.is_valid(), "a piece must lie within one object");
+        match &work {
+            Work::Write { data: Some(data), .. } | Work::Patch { padded: data, .. } => {
+                assert_eq!(data.len(), usize::from(extent.count) * BLOCK_BYTES)
+            }
+            Work::Write { data: None, .. } | Work::Read { .. } => {}
+        }
+        let is_needed = |beneath: &&Arc<Beneath>| match &work {
+            Work::Write { data, .. } => data.is_none() && beneath.sources.is_some(),
+            _ => true,
+        };
+        let beneath = beneath.as_ref().filter(is_needed).cloned();
+        Self {
+            request,
+            extent,
+            work,
+            bad_answers: 0,
+            merged: false,
+            is_repeat: false,
+            beneath,
+            awaits_parents: false,
+            covers_parents: false,
+            class: Class::Light,
+            since: Time(0),
+            times_passed: 0,
+            proof: None,
+            sight: Sight::Own,
+        }
+    }
+
+    pub fn is_read(&self) -> bool {
+        matches!(self.work, Work::Read { .. })
+    }
+
+    pub fn is_zeros(&self) -> bool {
+        matches!(self.work, Work::Write { data: None, .. })
+    }
+
+    /// Whether it is a scout, and the other waits for it.
+    pub fn scouts_for(&self, other: &Self) -> bool {
+        self.sight == Sight::Scout
+            && self.request == other.request
+            && other.is_zeros()
+            && other.extent.object.index >= self.extent.object.index
+    }
+
+    /// Whether it is a guest's, and for a lower layer.
+    pub fn is_below(&self, layer: LayerId) -> bool {
+        self.extent.object.layer < layer
+            && !matches!(self.work, Work::Write { ack: Ack::CopyUp, .. })
+    }
+
+    /// Whether it matters which of the two goes first.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.scouts_for(other)
+            || overlap(self.extent, other.extent) && !(self.is_read() && other.is_read())
+    }
+
+    pub fn direction(&self) -> Direction {
+        if self.is_read() { Direction::Read } else { Direction::Write }
+    }
+
+    pub fn cost(&self) -> u32 {
+        flow::cost(self.extent.count.into(), self.work.moves_data())
+    }
+
+    /// Its share of the stream's window.
+    pub fn window_blocks(&self) -> u32 {
+        if self.work.moves_data() { self.extent.count.into() } else { 1 }
+    }
+
+    /// The blocks that this read or patch needs to be told of.
+    pub fn sought(&self) -> BlockSet {
+        match self.work {
+            Work::Patch { padding, .. } => padding.blocks(self.extent),
+            _ => self.extent.blocks(),
+        }
+    }
+
+    pub fn parents(&self) -> Option<&Arc<[Source]>> {
+        self.beneath.as_ref()?.sources.as_ref()
+    }
+
+    pub fn has_parents(&self) -> bool {
+        self.parents().is_some()
+    }
+
+    pub fn layers_below(&self) -> Layers {
+        self.beneath.as_ref().map(|it| it.layers.clone()).unwrap_or_default()
+    }
+
+    /// Asks a clone's parents for those of a patch's blocks that its own group has not `found`.
+    pub fn parent_read(&self, found: &[Block]) -> ParentRead {
+        let parents = self.parents().expect("only a clone has parents").clone();
+        let mut read =
+            ParentRead::new(self.extent, true, Purpose::Piece(self.request), self.class, parents);
+        read.blocks.fill(Block { content: Content::Zero, ..Block::ABSENT });
+        for (index, block) in self.sought().iter().zip(found) {
+            read.blocks[usize::from(index - self.extent.first)].clone_from(block);
+        }
+        read
+    }
+
+    /// Whether `blocks` is an intact answer to this read or patch.
+    pub fn accepts(&self, key: &ChecksumKey, blocks: &[Block]) -> bool {
+        let sought = self.sought();
+        let intact =
+            |(index, block): (u16, &Block)| block.is_intact(key, self.extent.object, index);
+        blocks.len() == sought.len()
+            && (!self.work.moves_data() || sought.iter().zip(blocks).all(intact))
+    }
+
+    /// Turns a patch into a write, given a block for each that it has [`Self::sought`].
+    pub fn merge(&mut self, found: &[Block], has_parents: bool) -> Result<(), Unmergeable> {
+        let Work::Patch { ref padded, padding, ack } = self.work else {
+            unreachable!("only patches merge")
+        };
+        let data = padding.merge(self.extent, padded, found, has_parents)?;
+        self.become_write(data, ack);
+        Ok(())
+    }
+
+    /// Gives a patch the contents of one block. If it needs no other, it becomes a write.
+    pub fn merge_block(&mut self, index: u16, old: &[u8]) {
+        let Work::Patch { ref padded, padding, ack } = self.work else {
+            unreachable!("only patches merge")
+        };
+        let mut padded = padded.to_vec();
+        match padding.fill(self.extent, &mut padded, index, old) {
+            padding if padding.is_empty() => self.become_write(padded.into(), ack),
+            padding => self.work = Work::Patch { padded: padded.into(), padding, ack },
+        }
+    }
+
+    fn become_write(&mut self, data: Bytes, ack: Ack) {
+        self.work = Work::Write { data: Some(data), ack };
+        (self.merged, self.beneath, self.awaits_parents) = (true, None, false);
+    }
+}

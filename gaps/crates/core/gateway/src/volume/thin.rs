@@ -1,0 +1,73 @@
+//! Requests that cover far more of a thin volume than it holds.
+//!
+//! Invariant: a group's word that it lacks some objects is used only by a request that began while
+//! no data was on its way to them.
+
+use std::ops::Range;
+
+use holdfast_block::{Extent, OBJECT_BYTES};
+
+use super::{Pieces, Volume, status_range};
+use crate::context::Context;
+use crate::parent_read::RequestKey;
+use crate::stream::{Caller, Gathered, Piece, Sight, Work};
+use crate::{Error, Origin};
+
+const OBJECT: u64 = OBJECT_BYTES as u64;
+/// With fewer pieces in each group, it is quicker to send them than to ask.
+const ZEROS_FOR_A_SCOUT: usize = 8;
+
+impl Volume {
+    fn has_data_on_its_way(&self, objects: Range<u32>) -> bool {
+        self.streams.iter().any(|stream| stream.has_data_for(&objects))
+    }
+
+    /// Also returns the bytes that are looked up block by block. The last whole object in each group looks
+    /// ahead, and the answer goes on as far as all those find nothing.
+    pub(super) fn begin_status(
+        &mut self,
+        caller: Caller,
+        (offset, length): (u64, u32),
+        gathered: fn(&Range<u64>) -> Gathered,
+    ) -> Result<(RequestKey, Range<u64>), Error> {
+        let range = status_range(self.spec(), offset, length)?;
+        let end = offset + u64::from(length);
+        let beyond = (range.end / OBJECT) as u32..end.div_ceil(OBJECT) as u32;
+        let sources = self.sources().unwrap_or_default();
+        let groups = sources.iter().map(|it| it.groups.len()).fold(self.streams.len(), usize::max);
+        // A visitor expects just that range.
+        let goes_on = end > range.end
+            && caller.client().is_some()
+            && (1..=range.end / OBJECT - offset / OBJECT).contains(&(groups as u64))
+            && !self.has_data_on_its_way(beyond.clone());
+        let request = self.outstanding.requests.begin(caller, range.clone(), gathered(&range));
+        if goes_on {
+            self.outstanding.requests.look_ahead(request, beyond.start - groups as u32, end);
+        }
+        Ok((request, range))
+    }
+
+    /// Sends a scout ahead of each group's share of a long run of zeros. They must all be in one layer.
+    pub(super) fn enqueue_zeros(&mut self, cx: &mut Context, pieces: Pieces) {
+        let groups = self.streams.len();
+        let object = |at: usize| pieces[at].extent.object.index;
+        if pieces.len() < groups * ZEROS_FOR_A_SCOUT
+            || self.has_data_on_its_way(object(0)..object(pieces.len() - 1) + 1)
+        {
+            return self.enqueue(cx, pieces);
+        }
+        let scout = |first: &Piece| {
+            self.outstanding.requests.add_scout(first.request);
+            let work = Work::Read { with_data: false, reader: Origin::Remote };
+            let read =
+                Piece::new(first.request, Extent { count: 1, ..first.extent }, work, &self.beneath);
+            Piece { sight: Sight::Scout, class: first.class, ..read }
+        };
+        let scouts: Vec<_> =
+            pieces.iter().filter(|it| it.is_zeros()).take(groups).map(scout).collect();
+        for piece in scouts.into_iter().chain(pieces) {
+            self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].push(cx, piece);
+        }
+        self.streams.iter_mut().for_each(|stream| stream.dispatch(cx));
+    }
+}

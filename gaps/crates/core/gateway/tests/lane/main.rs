@@ -1,0 +1,34 @@
+//! A lane against scripted primaries, which do only what a test tells them to.
+
+mod attachment;
+mod failover;
+mod flushing;
+mod hosts;
+mod identity;
+mod idle_flushes;
+mod imports;
+mod layers;
+mod migrations;
+mod moving;
+mod neighbours;
+mod one_host;
+mod ordering;
+mod pauses;
+mod primary;
+mod random;
+mod random_guests;
+mod release_1;
+mod remote;
+mod repeats;
+mod restarts;
+mod retaining;
+mod rig;
+mod sharing;
+mod slow_servers;
+mod stopped;
+mod streams;
+mod thin;
+mod town;
+mod unaligned;
+mod unrecorded;
+mod whole_writes;

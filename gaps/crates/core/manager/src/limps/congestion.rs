@@ -1,0 +1,51 @@
+//! Tells when most machines are late together. That is overload, and no fault of whichever is latest.
+//!
+//! Invariant: it takes the word of most servers that lead writes, in two racks, each about most of its followers. So
+//! neither one slow server nor one slow rack passes for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_wire::lateness::{Lateness, THRESHOLDS};
+
+use super::evidence::Host;
+
+/// A follower is late if one write in so many has spent 32 ms on the way. Not far beyond that, the thresholds could no
+/// longer show that a suspect doubles the tail. Time in drives does not count: erratic ones must not hide a slow link.
+const ONE_IN: u64 = 4;
+const ON_THE_WAY: usize = THRESHOLDS.len() - 2;
+/// Queues empty one after another, and the last would stand out.
+const DRAINS_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Congestion {
+    /// For each primary's server in this round: of how many followers in other racks it has told, and how many were late.
+    round: BTreeMap<Host, (u32, u32)>,
+    last_seen: Option<Time>,
+}
+
+impl Congestion {
+    pub fn hear(&mut self, primary: Host, follower: Host, lateness: &Lateness) {
+        if lateness.operations > 0 && follower.rack != primary.rack {
+            let slow = lateness.on_the_way.took[ON_THE_WAY];
+            let (all, late) = self.round.entry(primary).or_default();
+            *all += 1;
+            *late += u32::from(u64::from(slow) * ONE_IN >= lateness.operations.into());
+        }
+    }
+
+    pub fn end_round(&mut self, now: Time) {
+        let round = std::mem::take(&mut self.round);
+        let waiting = round.iter().filter(|(_, (all, late))| late * 2 > *all);
+        let racks = BTreeSet::from_iter(waiting.clone().map(|(host, _)| host.rack));
+        if waiting.count() * 2 > round.len() && racks.len() > 1 {
+            self.last_seen = Some(now);
+        }
+        self.last_seen.take_if(|at| now - *at > DRAINS_WITHIN);
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.last_seen.is_some()
+    }
+}

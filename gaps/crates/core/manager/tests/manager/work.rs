@@ -1,0 +1,155 @@
+//! A manager's work follows what has changed, and not the fleet's size. These count it, and time nothing.
+
+use holdfast_manager::api::{Attach, Request, Response, VolumeState};
+use holdfast_map::{Endpoint, GroupRecord, Proposal};
+use holdfast_wire::control::{self, CopyState, LaneReport, Sequel, ToManager};
+
+use crate::server::proposing;
+use crate::volumes::{lane, start, volume_report};
+use crate::world::{World, create};
+
+fn attach(number: usize) -> Request {
+    let how = Attach { gateway: Some("a".into()), ..Attach::default() };
+    Request::Attach { name: format!("v{number}"), how }
+}
+
+fn call_at_once(world: &mut World, requests: impl Iterator<Item = Request>) {
+    let calls = Vec::from_iter(requests.map(|it| world.ask(0, it)));
+    calls.into_iter().for_each(|it| drop(world.answer_soon(it).unwrap()));
+}
+
+/// The first so many are attached.
+fn world_with(volumes: usize, attached: usize) -> World {
+    let mut world = World::healthy(3, 6, 2);
+    start(&mut world, 0, "a", 1);
+    call_at_once(&mut world, (0..volumes).map(|it| create(&format!("v{it}"), 1 << 30, 1)));
+    call_at_once(&mut world, (0..attached).map(attach));
+    world.run(2);
+    world
+}
+
+fn records_read(world: &mut World, act: impl FnOnce(&mut World)) -> u64 {
+    let before = world.managers[0].core.records_read();
+    act(world);
+    world.managers[0].core.records_read() - before
+}
+
+fn propose_a_drop(world: &mut World, number: usize) {
+    let before = world.groups().remove(number);
+    let GroupRecord { id: group, config, primary, .. } = before;
+    let (counted, witnesses) = (before.counted().take(2).collect(), Vec::new());
+    let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+    world.tell(0, Endpoint::Shard(world.servers[0].id), proposing(vec![proposal]));
+}
+
+#[test]
+fn attaches_to_one_gateway_share_their_transactions() {
+    let mut world = world_with(100, 0);
+    let before = world.etcd.revision();
+    call_at_once(&mut world, (0..100).map(attach));
+    assert!(world.etcd.revision() - before <= 4, "{}", world.etcd.revision() - before);
+}
+
+#[test]
+fn an_attach_reads_as_much_however_many_volumes_its_gateway_has() {
+    let [few, many] = [10, 1000].map(|attached| {
+        let mut world = world_with(1100, attached);
+        // The gateway has said nothing, so it is sent one whole list for all of these.
+        let busy = records_read(&mut world, |world| {
+            (1000..1100).for_each(|it| _ = world.ask(0, attach(it)));
+            world.run(4);
+        });
+        busy.saturating_sub(records_read(&mut world, |world| world.run(4))) / 100
+    });
+    assert!(few > 0 && many <= few * 2, "{few} records, and then {many}");
+}
+
+#[test]
+fn a_report_reads_as_much_however_many_servers_there_are() {
+    let [few, many] = [12, 60].map(|servers| {
+        let mut world = World::healthy(6, servers, 4);
+        let working = world.servers.iter().flat_map(|it| it.working()).collect();
+        let (from, report) =
+            (world.servers[0].id, world.servers[0].report(&working, &world.script));
+        records_read(&mut world, |it| it.tell(0, Endpoint::Shard(from), ToManager::Report(report)))
+    });
+    assert!(many <= few, "{few} records, and then {many}");
+}
+
+#[test]
+fn a_failover_overtakes_more_commands_than_etcd_can_be_sent() {
+    let mut world = world_with(1100, 0);
+    let calls = Vec::from_iter((0..1100).map(|it| world.ask(0, attach(it))));
+    world.tick();
+    world.managers[0].held_edits = Some(Vec::new());
+    (0..10).for_each(|_| world.tick());
+
+    let config = world.groups()[0].config;
+    let held = world.managers[0].held_edits.take();
+    propose_a_drop(&mut world, 0);
+    world.tick();
+    assert_eq!(world.groups()[0].config, config + 1);
+
+    world.managers[0].held_edits = held;
+    world.release_edits(0);
+    calls.into_iter().for_each(|it| drop(world.answer_soon(it).unwrap()));
+}
+
+#[test]
+fn calls_for_the_status_share_one_look_and_wait_for_a_failover() {
+    let mut world = World::healthy(3, 6, 2);
+    world.run(2);
+    let status = || Request::Status { fresh: false };
+    let one = records_read(&mut world, |world| drop(world.managers[0].core.status(world.now)));
+    let many = records_read(&mut world, |world| call_at_once(world, (0..50).map(|_| status())));
+    assert!(many < one * 3, "{one} records, and then {many}");
+
+    let call = world.ask(0, status());
+    for number in 0..20 {
+        propose_a_drop(&mut world, number);
+        world.tick();
+    }
+    assert!(world.answer_if_given(call).is_none());
+    assert!(matches!(world.answer(call), Ok(Response::Status(_))));
+}
+
+#[test]
+fn a_shards_changes_count_only_with_the_report_that_they_follow() {
+    let mut world = World::healthy(3, 6, 2);
+    let working = world.servers.iter().flat_map(|it| it.working()).collect();
+    let from = Endpoint::Shard(world.servers[0].id);
+    let mut reports = [1, 2, 3].map(|number| control::Report {
+        sequel: Sequel { number, follows: None }.into(),
+        ..world.servers[0].report(&working, &world.script)
+    });
+    let mut copies = reports[2].drives[0].copies.iter_mut();
+    copies.find(|it| it.state == CopyState::Serving).unwrap().state = CopyState::Peering;
+    let mut not_serving_after = |report| {
+        world.tell(0, from, ToManager::Report(report));
+        world.managers[0].core.status(world.now).groups.not_serving
+    };
+    let [second, third] = [1, 2].map(|it| reports[it].changes_since(&reports[it - 1]).unwrap());
+    assert_eq!(third.drives.iter().map(|it| it.copies.len()).sum::<usize>(), 1);
+    let told = [reports[0].clone(), third.clone(), second, third];
+    assert_eq!(told.map(&mut not_serving_after), [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_lanes_changes_count_only_with_the_report_that_they_follow() {
+    let mut world = world_with(2, 2);
+    let show = |world: &mut World, name: &str| world.volume(0, Request::Show { name: name.into() });
+    let volumes = ["v0", "v1"].map(|name| show(&mut world, name));
+    let mut states_after = |number, follows, told: usize, state: control::VolumeState| {
+        let report = LaneReport {
+            volumes: volumes[..told].iter().map(|it| volume_report(it, state.clone())).collect(),
+            sequel: Sequel { number, follows }.into(),
+            ..LaneReport::default()
+        };
+        world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+        ["v0", "v1"].map(|name| show(&mut world, name).state)
+    };
+    let (waiting, serving) = (VolumeState::Waiting, VolumeState::Serving);
+    assert_eq!(states_after(1, None, 2, control::VolumeState::Waiting), [waiting; 2]);
+    assert_eq!(states_after(3, Some(2), 1, control::VolumeState::Serving), [waiting; 2]);
+    assert_eq!(states_after(2, Some(1), 1, control::VolumeState::Serving), [serving, waiting]);
+}

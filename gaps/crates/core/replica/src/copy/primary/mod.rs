@@ -1,0 +1,431 @@
+//! The primary's role: peer, serve, and peer again when anything breaks.
+//!
+//! Invariant: all that is known of an epoch is dropped when it ends, and it ends whenever a counted
+//! copy may have restarted or missed a message. Only a proof that the group has lost saved writes is kept.
+
+mod cataloguer;
+mod copy_ups;
+mod fences;
+mod layer_merge;
+mod layer_tasks;
+mod lease;
+mod look_ahead;
+mod need;
+mod padded_write;
+mod peering;
+mod reads;
+mod roster;
+mod serving;
+mod space;
+mod streams;
+
+use std::collections::BTreeMap;
+
+use holdfast_block::{Block, DriveId, Epoch, ObjectKey, Time, Version, VolumeId};
+use holdfast_map::LaneId;
+use holdfast_wire::catalog::Entry;
+use holdfast_wire::control::{CopyState, Cover, LayerTask, Purge};
+use holdfast_wire::peer::{Ack, Room, Stint};
+use holdfast_wire::stream::{Closure, Reply, ToPrimary};
+
+use self::cataloguer::Cataloguer;
+use self::fences::Fences;
+use self::lease::Lease;
+use self::peering::{Outcome, Peering};
+use self::reads::Judges;
+use self::roster::Roster;
+use self::serving::Serving;
+use self::streams::{Opening, Streams};
+use super::doubt;
+use super::member::Damage;
+use super::prepare_round::Answer;
+use crate::commit::{Checks, Follower, Sequencer};
+use crate::context::{Context, Found, Rare};
+
+pub struct Primary {
+    phase: Phase,
+    /// While peering is stalled with this copy as the lone survivor, it serves reads.
+    read_only: Option<Box<Serving>>,
+    /// Gateways that asked while the group was peering: the highest stream of each volume.
+    waiting: BTreeMap<VolumeId, Opening>,
+}
+
+enum Phase {
+    Peering(Box<Peering>),
+    Serving(Box<Serving>),
+}
+
+impl Primary {
+    pub fn start(cx: &mut Context, above: Epoch) -> Self {
+        Self {
+            phase: Phase::Peering(Box::new(Peering::start(cx, above, None))),
+            read_only: None,
+            waiting: BTreeMap::new(),
+        }
+    }
+
+    pub fn resign(mut self, cx: &mut Context, closure: &Closure) {
+        if let Some(serving) = self.serving_guests() {
+            serving.close_all(cx, closure);
+        }
+        for Opening { lane, id, .. } in self.waiting.into_values() {
+            cx.reply(lane, id, Reply::Closed(closure.clone()));
+        }
+    }
+
+    fn serving_guests(&mut self) -> Option<&mut Serving> {
+        match &mut self.phase {
+            Phase::Peering(_) => self.read_only.as_deref_mut(),
+            Phase::Serving(serving) => Some(serving),
+        }
+    }
+
+    fn epoch(&self) -> Epoch {
+        match &self.phase {
+            Phase::Peering(peering) => peering.epoch,
+            Phase::Serving(serving) => serving.sequencer.epoch(),
+        }
+    }
+
+    fn follower(&self, drive: DriveId) -> Option<&Follower> {
+        match &self.phase {
+            Phase::Peering(peering) => peering.follower(drive),
+            Phase::Serving(serving) => serving.sequencer.follower(drive).map(|(it, _)| it),
+        }
+    }
+
+    fn restart(&mut self, cx: &mut Context, above: Epoch) {
+        let behind = self.proven_loss();
+        self.end_read_only(cx);
+        let above = above.max(self.epoch());
+        let last_attempt = match &mut self.phase {
+            Phase::Peering(peering) => Some(&**peering),
+            Phase::Serving(serving) => {
+                serving.close_all(cx, &Closure::Reset);
+                None
+            }
+        };
+        let mut peering = Peering::start(cx, above, last_attempt);
+        peering.behind = peering.behind.or(behind);
+        cx.shared.post.has_news |= behind.is_some();
+        self.phase = Phase::Peering(Box::new(peering));
+    }
+
+    /// A saved write that a gateway has shown this epoch to lack.
+    fn proven_loss(&mut self) -> Option<Version> {
+        self.serving_guests()?.streams.behind
+    }
+
+    /// The copy may no longer be following.
+    pub fn lose(&mut self, cx: &mut Context, drive: DriveId) {
+        match &mut self.phase {
+            Phase::Peering(peering) if peering.follower(drive).is_none() => {
+                peering.prepare_round().forget(drive);
+            }
+            Phase::Serving(serving)
+                if serving.sequencer.awaited().all(|it| it.drive() != drive) =>
+            {
+                serving.roster.dismiss(cx, &mut serving.sequencer, drive);
+            }
+            _ => self.restart(cx, Epoch::ZERO),
+        }
+    }
+
+    pub fn handle_leave(&mut self, cx: &mut Context, from: DriveId, incarnation: u64) {
+        if self.follower(from).is_some_and(|it| it.is(from, incarnation)) {
+            self.lose(cx, from);
+        } else if let Phase::Peering(peering) = &mut self.phase
+            && peering
+                .prepare_round()
+                .answer(from)
+                .is_some_and(|it| it.incarnation == Some(incarnation))
+        {
+            self.restart(cx, Epoch::ZERO);
+        }
+    }
+
+    pub fn handle_unavailable(&mut self, cx: &mut Context, from: DriveId, epoch: Epoch) {
+        if epoch == self.epoch() {
+            self.lose(cx, from);
+            if let Phase::Peering(peering) = &mut self.phase {
+                peering.prepare_round().record_unavailable(from);
+            }
+        }
+    }
+
+    pub fn handle_answer(&mut self, cx: &mut Context, nonce: u64, answer: Answer) {
+        let outbid = match &mut self.phase {
+            Phase::Peering(peering) => peering.handle_answer(nonce, answer),
+            Phase::Serving(it) => it.roster.handle_answer(cx, &mut it.sequencer, nonce, answer),
+        };
+        if let Some(promised) = outbid.filter(|promised| promised.config == self.epoch().config) {
+            cx.count(Rare::RoundOutbid);
+            self.restart(cx, promised);
+        }
+    }
+
+    pub fn handle_ack(&mut self, cx: &mut Context, from: DriveId, incarnation: u64, ack: Ack) {
+        match &mut self.phase {
+            Phase::Peering(peering) => peering.handle_ack(cx.now(), from, incarnation, ack),
+            Phase::Serving(serving) => serving.sequencer.handle_ack(cx, from, incarnation, ack),
+        }
+    }
+
+    pub fn handle_checked(
+        &mut self,
+        cx: &mut Context,
+        from: DriveId,
+        incarnation: u64,
+        answer: (Stint, Time),
+    ) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.sequencer.handle_checked(cx, from, incarnation, answer);
+        }
+    }
+
+    pub fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
+        let id = message.stream;
+        match (self.serving_guests(), Opening::asked(lane, &message)) {
+            (Some(serving), Some(opening)) => {
+                serving.streams.open(cx, &serving.sequencer, &serving.fences, opening);
+            }
+            (Some(serving), None) => serving.handle_request(cx, lane, message),
+            (None, Some(opening)) => {
+                let highest = self.waiting.entry(id.volume).or_insert_with(|| opening.clone());
+                if (id.claim, id.number) > (highest.id.claim, highest.id.number) {
+                    *highest = opening;
+                } else if id == highest.id {
+                    highest.scope.widen(&opening.scope);
+                }
+            }
+            (None, None) => cx.reply(lane, id, Reply::Closed(Closure::Reset)),
+        }
+    }
+
+    pub fn handle_found(&mut self, cx: &mut Context, id: u64, found: Found, damage: &mut Damage) {
+        let Some(serving) = self.serving_guests() else { return };
+        let Serving { sequencer, lease, streams, fences, reads, layer_tasks, cataloguer, .. } =
+            serving;
+        match (found, &mut layer_tasks.layer_merge) {
+            (found, Some(layer_merge)) if layer_merge.awaits(id) => {
+                layer_merge.handle_found(cx, id, found, damage)
+            }
+            (Found::Blocks { blocks, .. }, _) if cataloguer.awaits(id) => {
+                cataloguer.handle_blocks(&blocks, damage)
+            }
+            (Found::Blocks { blocks, top_layer, .. }, _)
+                if streams.handle_trims_read(id, &blocks, top_layer) => {}
+            (Found::Blocks { blocks, lost_in, unreadable, .. }, _) => {
+                reads.handle_blocks(
+                    cx,
+                    &mut Judges { sequencer, lease, streams, fences },
+                    id,
+                    blocks,
+                    (&lost_in, unreadable),
+                    damage,
+                );
+            }
+            (Found::Objects { objects, more }, _) => reads.handle_listed(
+                cx,
+                &mut Judges { sequencer, lease, streams, fences },
+                id,
+                &objects,
+                more,
+            ),
+        }
+    }
+
+    pub fn handle_fetched(&mut self, object: ObjectKey, blocks: &[(u16, Block)]) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.reads.handle_fetched(object, blocks);
+        }
+    }
+
+    pub fn handle_lane_down(&mut self, cx: &mut Context, lane: LaneId) {
+        self.waiting.retain(|_, opening| opening.lane != lane);
+        if let Some(serving) = self.serving_guests() {
+            serving.streams.close_all(cx, Some(lane), &Closure::Reset);
+        }
+    }
+
+    pub fn handle_lease(
+        &mut self,
+        from: (holdfast_map::ManagerId, holdfast_map::Vote),
+        nonce: u64,
+    ) {
+        if let Some(serving) = &mut self.read_only {
+            serving.lease.of_managers.handle_grant(from, nonce);
+        }
+    }
+
+    /// Managers repeat the order, so it is not kept across peering.
+    pub fn purge(&mut self, cx: &mut Context, purge: Purge) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.streams.close_deleted(cx, purge.volume);
+            serving.layer_tasks.purges.insert(purge.volume, purge);
+        }
+    }
+
+    pub fn handle_layer_task(&mut self, layer_task: LayerTask) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.layer_tasks.add(layer_task);
+        }
+    }
+
+    pub fn handle_cover(&mut self, cover: &Cover) {
+        if let Phase::Serving(serving) = &mut self.phase
+            && let Some(layer_merge) = &mut serving.layer_tasks.layer_merge
+        {
+            layer_merge.handle_cover(cover);
+        }
+    }
+
+    pub fn handle_entry(&mut self, entry: &Entry) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.cataloguer.add(entry);
+        }
+    }
+
+    pub fn handle_replaced_block(&mut self, block: u64) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.cataloguer.overwrite(block);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, damage: &Damage) {
+        if let Phase::Peering(peering) = &mut self.phase {
+            let receipt = |volume, claim| {
+                let opening = self.waiting.get(&volume).filter(|it| it.id.claim == claim)?;
+                Some(opening.saved.version)
+            };
+            peering.prepare_round().replica_infos_mut().for_each(|it| doubt::narrow(it, receipt));
+            match peering.advance(cx) {
+                Outcome::Pending => self.review_read_only(cx),
+                Outcome::Restart => self.restart(cx, Epoch::ZERO),
+                Outcome::Activated(activated) => {
+                    self.serve(cx, Sequencer::new(cx.now(), activated))
+                }
+            }
+        }
+        if self.proven_loss().is_some() {
+            tracing::error!(group = %cx.group(), "stopping: the copies have lost saved writes");
+            self.restart(cx, Epoch::ZERO);
+        }
+        if let Some(serving) = self.serving_guests() {
+            serving.advance(cx, damage);
+        }
+    }
+
+    fn serve(&mut self, cx: &mut Context, mut sequencer: Sequencer) {
+        tracing::debug!(group = %cx.group(), epoch = ?sequencer.epoch(), "serving");
+        self.end_read_only(cx);
+        let fences = Fences::at_start(cx);
+        if super::tail::must_be_marked_as_served(&cx.route.record, sequencer.settled()) {
+            sequencer.sound_out(cx);
+        }
+        self.phase = Phase::Serving(self.let_guests_in(cx, sequencer, fences));
+        cx.shared.post.has_news = true;
+    }
+
+    fn review_read_only(&mut self, cx: &mut Context) {
+        let Phase::Peering(peering) = &self.phase else { return };
+        let Some(own) = peering.as_lone_survivor(cx) else { return self.end_read_only(cx) };
+        if self.read_only.is_none() {
+            cx.count(Rare::ServedReadsAlone);
+            let sequencer = Sequencer::read_only(cx.now(), peering.epoch, own.lineage.clone());
+            let fences = Fences::unsettled_after(cx, own.settled);
+            self.read_only = Some(self.let_guests_in(cx, sequencer, fences));
+        }
+    }
+
+    fn end_read_only(&mut self, cx: &mut Context) {
+        if let Some(mut serving) = self.read_only.take() {
+            serving.close_all(cx, &Closure::Reset);
+        }
+    }
+
+    fn let_guests_in(
+        &mut self,
+        cx: &mut Context,
+        sequencer: Sequencer,
+        fences: Fences,
+    ) -> Box<Serving> {
+        let (mut streams, reads, layer_tasks): (Streams, _, _) = Default::default();
+        for opening in std::mem::take(&mut self.waiting).into_values() {
+            streams.open(cx, &sequencer, &fences, opening);
+        }
+        let roster = Roster::new(cx);
+        Box::new(Serving {
+            sequencer,
+            lease: Lease::default(),
+            streams,
+            fences,
+            reads,
+            layer_tasks,
+            cataloguer: Cataloguer::default(),
+            roster,
+            checks: Checks::default(),
+        })
+    }
+
+    /// Runs timers, and says whether any of them is close.
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        match &mut self.phase {
+            Phase::Peering(peering) => peering.tick(cx),
+            Phase::Serving(it)
+                if it.sequencer.awaited().any(|follower| cx.suspects(follower.drive())) =>
+            {
+                self.restart(cx, Epoch::ZERO);
+            }
+            Phase::Serving(serving) => return serving.tick(cx),
+        }
+        true
+    }
+
+    pub fn is_at_rest(&self, cx: &Context) -> bool {
+        let (Phase::Serving(serving), record) = (&self.phase, &cx.route.record) else {
+            return false;
+        };
+        let has_nothing_to_propose = record.members[0].drive == cx.me()
+            && record.members.iter().all(|it| it.counted_since.is_some())
+            && record.witnesses.is_empty()
+            && record.excused.is_empty();
+        !serving.is_busy() && serving.sequencer.room() == Room::Plenty && has_nothing_to_propose
+    }
+
+    pub fn prefetch(&self) {
+        if let Phase::Serving(serving) = &self.phase {
+            holdfast_block::prefetch(&**serving);
+            serving.sequencer.prefetch();
+        }
+    }
+
+    pub fn is_peering(&self) -> bool {
+        matches!(self.phase, Phase::Peering(_))
+    }
+
+    pub fn has_checks_waiting(&self) -> bool {
+        matches!(&self.phase, Phase::Serving(serving) if serving.checks.is_waiting())
+    }
+
+    /// The last saved write, or zero. What the epoch began with can yet be undone, if some drive lacks it.
+    pub fn mark(&self, cx: &Context) -> Version {
+        let Phase::Serving(serving) = &self.phase else { return Version::ZERO };
+        let saved = serving.sequencer.settled();
+        let may_be_undone = saved.epoch < self.epoch()
+            && super::tail::must_be_marked_as_served(&cx.route.record, saved);
+        if may_be_undone { Version::ZERO } else { saved }
+    }
+
+    pub fn state(&self, cx: &Context) -> CopyState {
+        match &self.phase {
+            Phase::Peering(peering) => {
+                peering.stall(cx).map_or(CopyState::Peering, CopyState::Stalled)
+            }
+            Phase::Serving(_) => CopyState::Serving,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,145 @@
+//! The parts of a primary whose epoch serves, and the way of each request to its part.
+
+use holdfast_map::LaneId;
+use holdfast_wire::peer::Room;
+use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
+
+use super::cataloguer::Cataloguer;
+use super::fences::Fences;
+use super::layer_tasks::LayerTasks;
+use super::lease::Lease;
+use super::reads::{self, GuestRead, Judges, Reads, Right};
+use super::roster::Roster;
+use super::streams::Streams;
+use crate::commit::Checks;
+use crate::commit::Sequencer;
+use crate::context::Context;
+use crate::copy::member::Damage;
+
+pub struct Serving {
+    pub sequencer: Sequencer,
+    pub lease: Lease,
+    pub streams: Streams,
+    pub fences: Fences,
+    pub reads: Reads,
+    pub layer_tasks: LayerTasks,
+    pub cataloguer: Cataloguer,
+    pub roster: Roster,
+    pub checks: Checks,
+}
+
+impl Serving {
+    pub fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
+        let Self { sequencer, lease, streams, fences, reads, .. } = self;
+        let stream = message.stream;
+        let read = match message.request {
+            Request::Open { .. } => return,
+            Request::Countersign { .. } | Request::ReadSealed { .. }
+                if message.permit.as_ref().is_some_and(|it| reads::has_lapsed(cx, &it.permit)) =>
+            {
+                return cx.reply(lane, stream, Reply::Closed(Closure::Reset));
+            }
+            Request::Write(write) => match streams.write(cx, lane, stream, write) {
+                Some(read_of_padding) => read_of_padding,
+                None => return,
+            },
+            Request::Locate { .. } => {
+                return cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
+            }
+            Request::Check { epoch, id, within } => {
+                if streams.addressed(cx, lane, stream, epoch).is_some() {
+                    self.checks.add(cx, sequencer, lane, stream, id, within);
+                }
+                return;
+            }
+            Request::Read { epoch, read } => {
+                let open = streams.addressed(cx, lane, stream, epoch);
+                if !open.is_some_and(|it| it.may_read(cx, read.extent.object.layer, &read.below)) {
+                    return;
+                }
+                GuestRead::new(lane, stream, Right::OpenStream, read)
+            }
+            Request::Countersign { challenge, shape } => {
+                let right = message.permit.expect("the shard has checked it").permit.right;
+                let (fence, holder) =
+                    (fences.get(cx, stream.volume), (lane.gateway, stream.volume));
+                let reply = match reads::has_ended(&right, shape, &fence) {
+                    Some(closure) => Reply::Closed(closure),
+                    // A deposed primary would never hear that the grant has ended.
+                    None if !lease.holds(cx, sequencer) => Reply::Closed(Closure::Reset),
+                    None => Reply::Countersigned(cx.shared.permits.countersign(
+                        holder,
+                        challenge,
+                        fence.least_shape,
+                    )),
+                };
+                return cx.reply(lane, stream, reply);
+            }
+            Request::ReadSealed { read, shape, attest, .. } => {
+                let right = message.permit.map(|signed| signed.permit.right);
+                let (size_bytes, attest) = match right {
+                    Some(holdfast_map::Right::Parent { size_bytes, is_flattening, .. }) => {
+                        (size_bytes, attest && is_flattening)
+                    }
+                    _ => (u64::MAX, false),
+                };
+                let permitted = right.and_then(|it| it.shape()).expect("the shard has checked it");
+                GuestRead::new(
+                    lane,
+                    stream,
+                    Right::SealedLayers { shape, permitted, size_bytes, attest },
+                    read,
+                )
+            }
+        };
+        reads.add(cx, &mut Judges { sequencer, lease, streams, fences }, read);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, damage: &Damage) {
+        let Self { sequencer, lease, streams, fences, reads, layer_tasks, cataloguer, .. } = self;
+        streams.advance(cx, sequencer, fences);
+        self.checks.advance(cx, sequencer);
+        cataloguer.advance(cx, sequencer, damage);
+        if layer_tasks.is_waiting() {
+            for volume in layer_tasks.advance(cx, sequencer, (fences, streams), damage) {
+                streams.forget_deleted(cx, volume);
+            }
+        }
+        if reads.is_waiting() {
+            reads.advance(cx, &mut Judges { sequencer, lease, streams, fences }, damage);
+            // A repair may have completed the merge that a write was waiting for.
+            streams.advance(cx, sequencer, fences);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        let reading_since = self.reads.in_store_since();
+        let is_overdue =
+            |since| cx.now() - since > (cx.drive_silence(cx.me()) / 4).min(cx.timing().retry());
+        if reading_since.is_some_and(is_overdue) {
+            self.sequencer.sound_out(cx);
+        }
+        if self.sequencer.room() == Room::Plenty {
+            cx.local.reservations.reserve_used.remove(&cx.route.record.id);
+        }
+        self.sequencer.tick(cx);
+        self.roster.tick(cx, &mut self.sequencer);
+        self.is_busy()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        let is_waiting =
+            self.streams.is_waiting() || self.reads.is_waiting() || self.layer_tasks.is_waiting();
+        self.checks.is_waiting()
+            || is_waiting
+            || self.cataloguer.is_waiting()
+            || self.reads.in_store_since().is_some()
+            || !self.sequencer.is_idle()
+            || self.roster.is_busy(&self.sequencer)
+    }
+
+    pub fn close_all(&mut self, cx: &mut Context, closure: &Closure) {
+        self.streams.close_all(cx, None, closure);
+        self.reads.close_all(cx, closure);
+    }
+}

@@ -1,0 +1,1 @@
+"""What scripts/check-openstack runs, inside its namespaces."""

@@ -1,0 +1,1 @@
+"""Holdfast volumes for OpenStack. docs/guides/openstack.md is the manual."""

@@ -1,0 +1,1 @@
+"""The part that runs in nova-compute. It has no credential, and never calls a manager."""

@@ -1,0 +1,115 @@
+//! `holdfast-lab simulate-overload`. Invariant: it succeeds only if every promise was kept, and every guest answered.
+
+use std::time::Duration;
+
+use anyhow::{Error, Result, ensure};
+use clap::{Args, value_parser};
+use holdfast_sim::{Capacity, Congested, Congestion, Costs, Fleet};
+
+use crate::simulate_fleet::print_costs;
+
+/// As at Harrowgate.
+const VOLUMES_FOR_EACH_GATEWAY: usize = 133;
+
+#[derive(Args)]
+pub struct SimulateOverload {
+    /// Each has a gateway beside it, with 133 volumes.
+    #[arg(long, default_value_t = 24, value_parser = value_parser!(u16).range(3..))]
+    servers: u16,
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    drives_per_server: u16,
+    /// Of one queue that all traffic shares.
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    megabits: Option<u64>,
+    /// What that queue carries in a second, however small they are.
+    #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u64).range(1..))]
+    packets: u64,
+    /// What each machine sends and receives in a second.
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    machine_packets: Option<u64>,
+    /// Of the way to and from one rack's servers.
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    slow_rack_megabits: Option<u64>,
+    /// A queue drops what it would keep waiting for longer.
+    #[arg(long, default_value = "90ms", value_parser = humantime::parse_duration)]
+    depth: Duration,
+    /// The share of packets that is lost besides.
+    #[arg(long, default_value_t = 0.0)]
+    loss: f64,
+    /// Commits offered in each second.
+    #[arg(long, default_value_t = 25_000, value_parser = value_parser!(u32).range(1..))]
+    rate: u32,
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// How long to wait for the last answers after that.
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    patience: Duration,
+    /// Cut one server's power half way through.
+    #[arg(long)]
+    cut_a_server: bool,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+impl SimulateOverload {
+    pub fn run(self) -> Result<()> {
+        let (servers, depth) = (usize::from(self.servers), self.depth);
+        let fleet = Fleet {
+            racks: servers.min(12),
+            servers,
+            drives: self.drives_per_server,
+            gateways: servers,
+            volumes: servers * VOLUMES_FOR_EACH_GATEWAY,
+            going_dark: Duration::ZERO,
+            copysets: None,
+            fewest_groups_per_volume: None,
+            groups_per_volume: Some(4),
+            instant_drives: true,
+            seed: self.seed,
+        };
+        let of_bytes = |megabits| Capacity { megabits, packets: self.packets, depth };
+        let congestion = Congestion {
+            shared: self.megabits.map(of_bytes),
+            each_machine: self.machine_packets.map(|packets| Capacity {
+                megabits: 10_000,
+                packets,
+                depth,
+            }),
+            slow_rack: self.slow_rack_megabits.map(of_bytes),
+            loss: self.loss,
+            commits: self.rate,
+            lasts: self.duration,
+            cuts_a_server: self.cut_a_server,
+            patience: self.patience,
+        };
+        let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
+        let tell = &mut |costs: &Costs| print_costs(costs, servers);
+        let outcome = fleet.simulate_congestion(congestion, tell).map_err(Error::msg)?;
+        print_outcome(&outcome);
+        ensure!(outcome.gateways_stuck == 0, "{} gateways never answered", outcome.gateways_stuck);
+        Ok(())
+    }
+}
+
+fn print_outcome(it: &Congested) {
+    let (load, proposals) = (&it.under_load, it.proposals.values().sum::<u64>());
+    println!("Proposals: {proposals} for {} groups {:?}", it.groups, it.proposals);
+    println!(
+        "Under load: {:.0} commits a second; {} packets, {} lost; {} connections broken; managers {:.0}% busy",
+        it.commits as f64 / load.seconds,
+        load.packets,
+        load.packets_lost,
+        load.connections_broken,
+        load.managers_time.as_secs_f64() / load.seconds / 3.0 * 100.0
+    );
+    if let Some((goodput, least)) = it.goodput.zip(it.least_drain) {
+        println!(
+            "Goodput: {:.0}% of the wire. The unanswered writes needed {least:.1?} of it.",
+            goodput * 100.0
+        );
+    }
+    println!("Drained: {:.1} s", it.draining.seconds);
+    if let Some(failover) = it.failover {
+        println!("Failover: {failover:.2?}");
+    }
+}

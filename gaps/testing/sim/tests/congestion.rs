@@ -1,0 +1,67 @@
+//! Fleets that are offered about seven times what their networks carry.
+
+use std::time::Duration;
+
+use holdfast_sim::{Capacity, Congested, Congestion, Fleet};
+
+const SHARED: Capacity =
+    Capacity { megabits: 190, packets: 1_000_000, depth: Duration::from_millis(90) };
+const OVERLOAD: Congestion = Congestion {
+    shared: Some(SHARED),
+    each_machine: None,
+    slow_rack: None,
+    loss: 0.0,
+    commits: 12_500,
+    lasts: Duration::from_secs(3),
+    cuts_a_server: false,
+    patience: Duration::from_secs(30),
+};
+
+fn simulate(congestion: Congestion) -> Congested {
+    let fleet = Fleet {
+        racks: 12,
+        servers: 12,
+        drives: 2,
+        gateways: 12,
+        volumes: 12 * 133,
+        going_dark: Duration::ZERO,
+        copysets: None,
+        fewest_groups_per_volume: None,
+        groups_per_volume: Some(4),
+        instant_drives: true,
+        seed: 0,
+    };
+    let outcome = fleet.simulate_congestion(congestion, &mut |_| {}).unwrap();
+    assert_eq!(outcome.gateways_stuck, 0, "{outcome:?}");
+    outcome
+}
+
+fn assert_stays_whole(it: &Congested) {
+    assert!(it.proposals.values().sum::<u64>() * 100 < it.groups as u64, "{it:?}");
+    assert!(it.draining.seconds < it.least_drain.unwrap().as_secs_f64() * 1.5, "{it:?}");
+}
+
+#[test]
+fn an_overloaded_fleet_slows_down_and_stays_whole() {
+    let it = simulate(OVERLOAD);
+    assert_stays_whole(&it);
+    assert!(it.goodput > Some(0.75) && it.under_load.packets_lost == 0, "{it:?}");
+}
+
+/// Even the gateways' first requests overflow the queue, and connections break.
+#[test]
+fn a_fleet_stays_whole_on_a_network_that_drops_much_of_what_it_is_given() {
+    let shared = Some(Capacity { megabits: 40, ..SHARED });
+    let it = simulate(Congestion { shared, commits: 2000, ..OVERLOAD });
+    assert_stays_whole(&it);
+    assert!(it.under_load.connections_broken > 0, "{it:?}");
+}
+
+/// The aim is a second. The silence takes 0.4 s, and a takeover some fifteen round trips through the queue.
+#[test]
+fn a_server_that_goes_dark_in_an_overload_is_failed_over_and_no_other() {
+    let it = simulate(Congestion { cuts_a_server: true, ..OVERLOAD });
+    assert!(it.failover <= Some(Duration::from_millis(1300)), "{it:?}");
+    // It has a copy of a quarter of the groups.
+    assert!(it.under_load.group_changes + it.draining.group_changes < it.groups / 3, "{it:?}");
+}

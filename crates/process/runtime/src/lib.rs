@@ -28,6 +28,7 @@ mod sending;
 pub mod server;
 mod tls;
 mod transport;
+mod trial;
 mod workers;
 
 pub use build::{declare_commit, own_build};

@@ -196,6 +196,9 @@ impl Reactor {
         if let Some(count) = self.transport.new_manager_count.take() {
             node.handle_manager_count(count);
         }
+        if let Some(usual) = self.transport.new_round_trip.take().filter(|_| crate::trial::flag(2)) {
+            node.handle_round_trip(usual);
+        }
     }
 
     /// Queues a message, until the next [`flush`](Self::flush) at the latest.
@@ -217,7 +220,7 @@ impl Reactor {
             }
             self.send(outgoing);
         }
-        self.urgent.drain(..).for_each(|peer| self.transport.write(peer));
+        self.urgent.drain(..).for_each(|peer| self.transport.write_unless_gathering(peer));
     }
 
     /// Sends everything that `node` has to say.

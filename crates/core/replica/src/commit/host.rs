@@ -161,6 +161,7 @@ impl CopyHost for Context<'_> {
     }
 
     fn save_time(&mut self) -> &mut SaveTime {
+        self.local.save_time.note_round_trip(self.shared.round_trip);
         &mut self.local.save_time
     }
 

@@ -7,7 +7,7 @@ sys.path.insert(0,os.environ.get("SCRIPTS",os.path.dirname(os.path.abspath(__fil
 from pathlib import Path
 from fleet.machine import Machine,each
 from fleet.plan import Plan
-w=Path(tempfile.mkdtemp(dir="/dev/shm",prefix="loops")); ctl=w/"ctl"; ctl.write_text("0 0 0"); (w/"c").mkdir(); os.environ["TRIAL_DIR"]=str(w/"c")
+w=Path(tempfile.mkdtemp(dir="/dev/shm",prefix="loops")); ctl=w/"ctl"; ctl.write_text("500 0 0"); (w/"c").mkdir(); os.environ["TRIAL_DIR"]=str(w/"c")
 sh=lambda c:sp.run(c,shell=True,check=True)
 line=sp.Popen([os.path.dirname(os.path.abspath(__file__))+"/line",ctl]); time.sleep(.2)
 sh(f"""ip link set lo up; ip link set tun0 up mtu {os.environ.get('MTU',60000)} txqueuelen 10000; ip addr add 10.9.0.2/24 dev tun0; ip route add local 10.9.0.0/24 dev tun0 table local
@@ -37,7 +37,7 @@ try:
         time.sleep(2.3); a,ta=counts(),time.time(); time.sleep(secs-1); b,tb=counts(),time.time()
         rs=[json.loads(p.communicate()[0]) for p in ps]; cs=sum(r["commits_s"] for r in rs); k=cs*(tb-ta); b.subtract(a)
         med=lambda key:sorted(r["commit"][key] for r in rs)[len(rs)//2]
-        print(f"{step}: {cs:.0f}/s e {sum(r['clean_flush']['count'] for r in rs)/secs/cs:.1f} p50 {med('p50_us')} p99 {med('p99_us')} p999 {med('p999_us')} PACKETS {sum(v for x,v in b.items() if x[:2]=='p.')/k:.2f} msgs {sum(v for x,v in b.items() if x[:2]=='m.')/k:.2f}\n   "," ".join(f"{x.split(chr(46))[-1][:7]}={v/k:.1f}" for x,v in sorted(b.items()) if v/k>=.25 and x[:2]!="p." or x in ("p.pureack","m.notice","retrans")),flush=True)
+        print(f"{step}: {cs:.0f}/s e {sum(r['clean_flush']['count'] for r in rs)/secs/cs:.1f} p50 {med('p50_us')} p99 {med('p99_us')} p999 {med('p999_us')} PACKETS {sum(v for x,v in b.items() if x[:2]=='p.')/k:.2f} msgs {sum(v for x,v in b.items() if x[:2]=='m.')/k:.2f}",flush=True)
     print("proposals",sum(open(f).read().count("why=") for f in glob.glob(f"{w}/m*/s*.log")))
 finally:
     for m in ms: m.down()

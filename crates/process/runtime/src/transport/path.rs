@@ -61,7 +61,7 @@ impl Path {
     pub fn gap(&self, usual_round_trip: Duration) -> Duration {
         // Some answers, such as liveness proofs, take two round trips on the calmest network.
         let queued = usual_round_trip.min(self.smoothed).saturating_sub(self.least * 2);
-        Some(queued / GAP_DIVISOR * (1 + crate::trial::flag(3) as u32)).filter(|&it| it >= SHORTEST_GAP).unwrap_or_default().min(LONGEST_GAP)
+        Some(if crate::trial::flag(3) { queued / 2 } else if crate::trial::flag(5) { queued.saturating_sub(Duration::from_millis(10)) / 2 } else { queued / (GAP_DIVISOR + 1) }).filter(|&it| it >= SHORTEST_GAP).unwrap_or_default().min(LONGEST_GAP)
     }
 }
 

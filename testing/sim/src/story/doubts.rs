@@ -89,6 +89,7 @@ mod tests {
     use holdfast_wire::control::DriveReport;
 
     use super::*;
+    use crate::opened::Opened;
     use crate::scenario::Scenario;
     use crate::story::last_writes::*;
     use crate::story::witnesses::Plot;
@@ -153,6 +154,43 @@ mod tests {
             world.read_everything();
             world.run_for(millis(20_000))?;
             world.restore_power(c);
+            world.quiesce()
+        });
+    }
+
+    /// The next write has told the stores that this one is saved, but their copies have not recorded that yet.
+    #[test]
+    fn the_write_before_the_last_is_repaired_as_soon_as_the_late_third_returns() {
+        use holdfast_checker::{BLOCK, Extent, Request::Write};
+
+        keeps_the_promises(|world, [a, b, c]| {
+            world.quiesce()?;
+            world.run_for(millis(3000))?;
+            let [old, before] = [a, b].map(|slot| world.slots[slot].drive.image().clone());
+            let offset = world.disks[0].workload.regions().next().unwrap().offset;
+            let save = |world: &mut World, length| {
+                world.dictate(0, &[Write { extent: Extent { offset, length }, fua: true }]);
+                await_the_answer(world).map(|()| world.blocks_written_since(b, &before))
+            };
+            let first = save(world, 2 * BLOCK)?;
+            save(world, BLOCK)?;
+            world.cut_site(&[c]);
+            let stores = [a, b].map(|it| Opened::new(&world.slots[it].drive).unwrap().store);
+            let mut rotten = world.slots[b].drive.image().clone();
+            for block in first.into_iter().filter(|it| stores[1].layout().data.contains(it)) {
+                rotten.set_block(block, &[0xa5; BLOCK as usize]);
+            }
+            for ((slot, image), store) in [(a, old), (b, rotten)].into_iter().zip(stores) {
+                world.list_as_harmed(slot, store.identity().drive);
+                world.slots[slot].drive.restore(image);
+            }
+            world.read_everything();
+            world.run_for(millis(20_000))?;
+            world.restore_power(c);
+            for _ in 0..30 {
+                world.run_for(millis(500))?;
+                assert_eq!(world.status()?.groups_with_survivor, [], "trust-survivor is advised");
+            }
             world.quiesce()
         });
     }

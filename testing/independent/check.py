@@ -35,6 +35,7 @@ import stories  # noqa: F401
 import tail_stories  # noqa: F401
 import trust_stories  # noqa: F401
 import upgrade_stories  # noqa: F401
+import upkeep_stories  # noqa: F401
 from cluster import Cluster, Stuck
 from faults import STORIES, NotReached, second_fault
 from judge import judge

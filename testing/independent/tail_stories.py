@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from signal import SIGSTOP
 
@@ -15,7 +16,7 @@ from world import World
 
 SIZE = 4 * MIB
 SEALS = [13 * BLOCK, 14 * BLOCK]  # crates/core/store/README.md has the layout.
-OPTIONS = dict(light_load=True, servers=1, drive_size="64M", set=["manager.urgent-grace=10m"])
+OPTIONS = {"light_load": True, "servers": 1, "drive_size": "64M", "set": ["manager.urgent-grace=10m"]}
 
 
 class Drive:
@@ -114,11 +115,26 @@ def spoil(w: World, drive: Drive, write: Request, may_revert: bool = False) -> N
         w.reached[f"damaged {name}"] += bool(places)
 
 
+def await_repairs(w: World) -> None:
+    """A block that both drives have lost may give errors until the third is back. The guest has then booted without it."""
+    image = w.guests["cold"].machine.boot.image
+
+    def is_repaired(block: int) -> bool:
+        with w.during(w.record.ruined, "cold", block):
+            w.complete("cold", [read := request("read", block * BLOCK, BLOCK)])
+        image[block] = read.values[0] if read.succeeded else None
+        return read.succeeded
+
+    for block in [block for block, value in enumerate(image) if value is None]:
+        wait_until(partial(is_repaired, block), f"block {block} to be repaired")
+        w.reached["errors until the third was back"] += 1
+
+
 @story_alone(**OPTIONS)
 def last_writes_and_their_proofs_rot(w: World) -> None:
     """Again and again, two drives lose any parts of the last saved write, and the third starts last."""
     cluster, drives = w.cluster, prepare(w)
-    for _ in range(int(os.environ.get("CUTS", 6))):
+    for _ in range(int(os.environ.get("CUTS", "6"))):
         write = save_and_cut(w, drives)
         intact, liar, other = shuffled(w, drives)
         spoil(w, liar, write, may_revert=w.chance(0.3))
@@ -132,6 +148,7 @@ def last_writes_and_their_proofs_rot(w: World) -> None:
         w.reached["served by two" if comes_true(w.guests["cold"].is_up, 4) else "waited for the third"] += 1
         cluster.start()
         wait_until(w.guests["cold"].is_up, "the guest to boot")
+        await_repairs(w)
         w.do("the volume to be read", w.guests["cold"].read_back)
         cut(w, *cluster.named("server"))
     for drive in drives:

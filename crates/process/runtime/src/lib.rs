@@ -9,6 +9,7 @@ pub mod client;
 mod clock;
 mod closer;
 mod cluster_file;
+mod courier;
 mod credentials;
 mod daemon;
 mod drive_opener;

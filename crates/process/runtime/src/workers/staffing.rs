@@ -19,7 +19,10 @@ const COURIER_LOADS: (f64, f64) = (0.7, 0.6);
 
 /// `load` includes that of the courier that it has.
 pub(super) fn needs_courier(load: f64, has_one: bool) -> bool {
-    if let Some(least) = std::env::var("TRIAL_FILE").ok().and_then(|it| std::fs::read_to_string(it).ok()?.trim().parse::<f64>().ok()) {
+    if let Some(least) = std::env::var("TRIAL_FILE")
+        .ok()
+        .and_then(|it| std::fs::read_to_string(it).ok()?.trim().parse::<f64>().ok())
+    {
         return load > if has_one { least * 0.85 } else { least };
     }
     load > if has_one { COURIER_LOADS.1 } else { COURIER_LOADS.0 }

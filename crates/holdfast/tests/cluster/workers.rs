@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use holdfast_campaign::{Cluster, Drives, Spec};
-use perf_event::events::Tracepoint;
+use perf_event::events::{Event, Tracepoint, UProbe};
 use perf_event::{Builder, Counter};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu};
@@ -19,6 +19,8 @@ const TO_HEAR: u64 = 2;
 const TO_SAY: u64 = 1;
 /// Both ends of one between our processes. A guest's request and its answer cost the gateway the same.
 const MESSAGE: u64 = TO_SAY + TO_HEAR;
+/// For a commit, in the gateway and three servers together.
+const MOST_ALLOCATIONS: u64 = 58;
 const IN_A_ROW: u64 = 4;
 
 /// Their thread ids, in the processes whose names begin so.
@@ -43,11 +45,31 @@ impl Count {
         let script = format!("mount -t tracefs none /mnt && cat /mnt/events/{event}/id");
         let id = Command::new("unshare").args(["--mount", "sh", "-c", &script]).output()?;
         let id = str::from_utf8(&id.stdout)?.trim().parse().with_context(|| format!("{id:?}"))?;
-        let count = |thread| {
-            let mut builder = Builder::new(Tracepoint::with_id(id));
+        Self::of(cluster, &[Tracepoint::with_id(id)])
+    }
+
+    /// Of the calls of the allocator's three entries.
+    fn of_allocations(cluster: &Cluster) -> Result<Self> {
+        let program = env!("CARGO_BIN_EXE_holdfast");
+        let probe = |entry| {
+            let options = ["--file-offsets", &format!("--disassemble=mi_{entry}_aligned"), program];
+            let listing = Command::new("objdump").args(options).output()?.stdout;
+            let (_, rest) = str::from_utf8(&listing)?.split_once("Offset: 0x").context(entry)?;
+            let offset = u64::from_str_radix(rest.split(')').next().context(entry)?, 16)?;
+            Ok(UProbe::probe(program, offset)?)
+        };
+        let probes = ["malloc", "zalloc", "realloc"].map(probe).into_iter();
+        Self::of(cluster, &probes.collect::<Result<Vec<_>>>()?)
+    }
+
+    fn of(cluster: &Cluster, events: &[impl Event + Clone]) -> Result<Self> {
+        let count = |(thread, event)| {
+            let mut builder = Builder::new(Clone::clone(event));
             builder.observe_pid(thread).include_kernel().enabled(true).build()
         };
-        Ok(Self(workers(cluster, "")?.into_iter().map(count).collect::<Result<_, _>>()?))
+        let pairs = workers(cluster, "")?.into_iter();
+        let pairs = pairs.flat_map(|thread| events.iter().map(move |event| (thread, event)));
+        Ok(Self(pairs.map(count).collect::<Result<_, _>>()?))
     }
 
     fn so_far(&mut self) -> Result<u64> {
@@ -87,6 +109,38 @@ fn commits_and_empty_flushes_make_only_the_system_calls_of_their_messages() -> R
     assert!((1..=(2 + 6) * MESSAGE + 3 * 3).contains(&commit));
     // One request, and at most a check's six messages.
     assert!((1..=(1 + 6) * MESSAGE).contains(&flush));
+    cluster.finish()
+}
+
+#[test]
+fn commits_and_empty_flushes_keep_to_their_messages_drive_writes_and_allocations() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let cluster = in_memory_without_polling()?;
+    let (mut disk, block) = (connect(&cluster.volume("disk", "--size 16M")?)?, noise(1, BLOCK));
+    let mut costs = |mut count: Count| {
+        let commit = count.least(|| save(&mut disk, &block))?;
+        anyhow::Ok((commit, count.least(|| Ok(disk.flush()?))?))
+    };
+    let calls = |names: &[&str]| {
+        let counts =
+            names.iter().map(|it| Count::start(&cluster, &format!("syscalls/sys_enter_{it}")));
+        anyhow::Ok(Count(
+            counts.collect::<Result<Vec<_>>>()?.into_iter().flat_map(|it| it.0).collect(),
+        ))
+    };
+    let sends = costs(calls(&["sendto", "sendmsg"])?)?;
+    let writes = costs(calls(&["pwrite64", "pwritev2", "fdatasync"])?)?;
+    let allocations = costs(Count::of_allocations(&cluster)?)?;
+    println!(
+        "a commit and an empty flush: {sends:?} sends, {writes:?} writes, {allocations:?} allocations"
+    );
+    // Two answers to the guest, and six messages. An empty flush just after another needs only its answer.
+    assert_eq!(sends, (2 + 6, 1));
+    // On three drives the data, the journal and the seal.
+    assert_eq!(writes, (3 * 3, 0));
+    assert!((1..=MOST_ALLOCATIONS).contains(&allocations.0) && allocations.1 == 0);
     cluster.finish()
 }
 

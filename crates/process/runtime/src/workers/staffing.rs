@@ -14,18 +14,12 @@ const MOST_LOAD: f64 = 0.5;
 const MARGIN: f64 = 0.9;
 const CALM_SPELL: Duration = Duration::from_secs(1);
 
-/// A loop that is busier than this gets a courier, and keeps it until the two together are less busy than the second.
-const COURIER_LOADS: (f64, f64) = (0.7, 0.6);
+/// A busier loop gets a [courier](crate::courier). Under half, the handing over costs more than the queue.
+const LOAD_FOR_A_COURIER: f64 = 0.7;
 
 /// `load` includes that of the courier that it has.
 pub(super) fn needs_courier(load: f64, has_one: bool) -> bool {
-    if let Some(least) = std::env::var("TRIAL_FILE")
-        .ok()
-        .and_then(|it| std::fs::read_to_string(it).ok()?.trim().parse::<f64>().ok())
-    {
-        return load > if has_one { least * 0.85 } else { least };
-    }
-    load > if has_one { COURIER_LOADS.1 } else { COURIER_LOADS.0 }
+    load > LOAD_FOR_A_COURIER * if has_one { MARGIN } else { 1.0 }
 }
 
 pub(super) struct Staffing {

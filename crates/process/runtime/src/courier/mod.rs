@@ -201,3 +201,6 @@ impl Desk {
 fn move_all<T>(from: &mut VecDeque<T>, to: &mut VecDeque<T>) {
     if to.is_empty() { mem::swap(from, to) } else { to.append(from) }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,5 +1,6 @@
 //! Where the threads that carry I/O run, and what they ask of the kernel.
 
+use std::ffi::CString;
 use std::fs;
 use std::process::Command;
 use std::thread::sleep;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use holdfast_campaign::{Cluster, Drives, Spec};
-use perf_event::events::{Event, Tracepoint, UProbe};
+use perf_event::events::{Raw, Tracepoint};
 use perf_event::{Builder, Counter};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu};
@@ -45,31 +46,28 @@ impl Count {
         let script = format!("mount -t tracefs none /mnt && cat /mnt/events/{event}/id");
         let id = Command::new("unshare").args(["--mount", "sh", "-c", &script]).output()?;
         let id = str::from_utf8(&id.stdout)?.trim().parse().with_context(|| format!("{id:?}"))?;
-        Self::of(cluster, &[Tracepoint::with_id(id)])
+        Self::of(cluster, Builder::new(Tracepoint::with_id(id)))
     }
 
-    /// Of the calls of the allocator's three entries.
-    fn of_allocations(cluster: &Cluster) -> Result<Self> {
+    /// Of the calls of one of the program's C functions.
+    fn of_function(cluster: &Cluster, name: &str) -> Result<Self> {
         let program = env!("CARGO_BIN_EXE_holdfast");
-        let probe = |entry| {
-            let options = ["--file-offsets", &format!("--disassemble=mi_{entry}_aligned"), program];
-            let listing = Command::new("objdump").args(options).output()?.stdout;
-            let (_, rest) = str::from_utf8(&listing)?.split_once("Offset: 0x").context(entry)?;
-            let offset = u64::from_str_radix(rest.split(')').next().context(entry)?, 16)?;
-            Ok(UProbe::probe(program, offset)?)
-        };
-        let probes = ["malloc", "zalloc", "realloc"].map(probe).into_iter();
-        Self::of(cluster, &probes.collect::<Result<Vec<_>>>()?)
+        let options = ["--file-offsets", &format!("--disassemble={name}"), program];
+        let listing = Command::new("objdump").args(options).output()?.stdout;
+        let start = format!("<{name}> (File Offset: 0x");
+        let (_, rest) = str::from_utf8(&listing)?.split_once(&start).context("no such function")?;
+        let offset = u64::from_str_radix(rest.split(')').next().unwrap_or_default(), 16)?;
+        // The library's own `UProbe` cannot be given to a builder.
+        let path = CString::new(program)?;
+        let mut probe = Builder::new(Raw::new(0).config1(path.as_ptr() as u64).config2(offset));
+        probe.attrs_mut().type_ =
+            fs::read_to_string("/sys/bus/event_source/devices/uprobe/type")?.trim().parse()?;
+        Self::of(cluster, probe)
     }
 
-    fn of(cluster: &Cluster, events: &[impl Event + Clone]) -> Result<Self> {
-        let count = |(thread, event)| {
-            let mut builder = Builder::new(Clone::clone(event));
-            builder.observe_pid(thread).include_kernel().enabled(true).build()
-        };
-        let pairs = workers(cluster, "")?.into_iter();
-        let pairs = pairs.flat_map(|thread| events.iter().map(move |event| (thread, event)));
-        Ok(Self(pairs.map(count).collect::<Result<_, _>>()?))
+    fn of(cluster: &Cluster, mut event: Builder) -> Result<Self> {
+        let count = |thread| event.observe_pid(thread).include_kernel().enabled(true).build();
+        Ok(Self(workers(cluster, "")?.into_iter().map(count).collect::<Result<_, _>>()?))
     }
 
     fn so_far(&mut self) -> Result<u64> {
@@ -119,20 +117,17 @@ fn commits_and_empty_flushes_keep_to_their_messages_drive_writes_and_allocations
     }
     let cluster = in_memory_without_polling()?;
     let (mut disk, block) = (connect(&cluster.volume("disk", "--size 16M")?)?, noise(1, BLOCK));
-    let mut costs = |mut count: Count| {
-        let commit = count.least(|| save(&mut disk, &block))?;
-        anyhow::Ok((commit, count.least(|| Ok(disk.flush()?))?))
+    let mut costs = |counts: &mut dyn Iterator<Item = Result<Count>>| {
+        let counts = counts.collect::<Result<Vec<_>>>()?;
+        let mut sum = Count(counts.into_iter().flat_map(|it| it.0).collect());
+        let commit = sum.least(|| save(&mut disk, &block))?;
+        anyhow::Ok((commit, sum.least(|| Ok(disk.flush()?))?))
     };
-    let calls = |names: &[&str]| {
-        let counts =
-            names.iter().map(|it| Count::start(&cluster, &format!("syscalls/sys_enter_{it}")));
-        anyhow::Ok(Count(
-            counts.collect::<Result<Vec<_>>>()?.into_iter().flat_map(|it| it.0).collect(),
-        ))
-    };
-    let sends = costs(calls(&["sendto", "sendmsg"])?)?;
-    let writes = costs(calls(&["pwrite64", "pwritev2", "fdatasync"])?)?;
-    let allocations = costs(Count::of_allocations(&cluster)?)?;
+    let call = |name| Count::start(&cluster, &format!("syscalls/sys_enter_{name}"));
+    let entry = |name| Count::of_function(&cluster, &format!("mi_{name}_aligned"));
+    let sends = costs(&mut ["sendto", "sendmsg"].into_iter().map(call))?;
+    let writes = costs(&mut ["pwrite64", "pwritev2", "fdatasync"].into_iter().map(call))?;
+    let allocations = costs(&mut ["malloc", "zalloc", "realloc"].into_iter().map(entry))?;
     println!(
         "a commit and an empty flush: {sends:?} sends, {writes:?} writes, {allocations:?} allocations"
     );

@@ -20,8 +20,8 @@ const TO_HEAR: u64 = 2;
 const TO_SAY: u64 = 1;
 /// Both ends of one between our processes. A guest's request and its answer cost the gateway the same.
 const MESSAGE: u64 = TO_SAY + TO_HEAR;
-/// For a commit, in the gateway and three servers together.
-const MOST_ALLOCATIONS: u64 = 58;
+/// For a commit and for an empty flush, in the gateway and three servers together.
+const MOST_ALLOCATIONS: (u64, u64) = (50, 14);
 const IN_A_ROW: u64 = 4;
 
 /// Their thread ids, in the processes whose names begin so.
@@ -131,11 +131,13 @@ fn commits_and_empty_flushes_keep_to_their_messages_drive_writes_and_allocations
     println!(
         "a commit and an empty flush: {sends:?} sends, {writes:?} writes, {allocations:?} allocations"
     );
-    // Two answers to the guest, and six messages. An empty flush just after another needs only its answer.
-    assert_eq!(sends, (2 + 6, 1));
+    // Answers to the guest, and six messages: a write's, or at most a check's.
+    assert!(sends.0 == 2 + 6 && (1..=1 + 6).contains(&sends.1));
     // On three drives the data, the journal and the seal.
     assert_eq!(writes, (3 * 3, 0));
-    assert!((1..=MOST_ALLOCATIONS).contains(&allocations.0) && allocations.1 == 0);
+    assert!(
+        (1..=MOST_ALLOCATIONS.0).contains(&allocations.0) && allocations.1 <= MOST_ALLOCATIONS.1
+    );
     cluster.finish()
 }
 

@@ -325,13 +325,13 @@ mod tests {
             let blocks = (tag * BLOCKS..).take(BLOCKS as usize);
             Vec::from_iter(blocks.flat_map(|it| it.to_le_bytes().repeat(BLOCK_BYTES / 8)))
         };
-        let write = |tag| {
+        let writing = |tag| {
             let buffer = Buffer::copy_of(&contents(tag));
             Operation::Write { block: tag * BLOCKS, buffer, fua: false }
         };
         let read =
             |tag| Operation::Read { block: tag * BLOCKS, buffer: Buffer::zeroed(BLOCKS as usize) };
-        for operation in [&write as &dyn Fn(u64) -> Operation, &read] {
+        for operation in [&writing as &dyn Fn(u64) -> Operation, &read] {
             (0..REQUESTS)
                 .for_each(|tag| ring.submit(Time(0), Request { tag, operation: operation(tag) }));
             assert_eq!(ring.spare_entries, 0);

@@ -2,7 +2,6 @@
 
 import os
 
-from cluster import QUICKLY
 from faults import any_server, comes_true, frozen, restart_gateway, set_faults, shuffled, start_all_but, story_alone
 from workload import DENSE, spread
 from world import World
@@ -50,11 +49,11 @@ def faults_amid_upkeep(w: World) -> None:
             steps = [["drain", *place], ["drain", *place, "--cancel"]]
         for step in steps:
             set_faults(w, slow := [any_server(w)], delay_micros=w.random.choice([0, 5_000, 15_000]))
-            asking = w.spawn(cluster.run, *step, *QUICKLY)
+            asking = w.spawn(cluster.run, *step)
             w.send("idle", spread("write", DENSE.size))
             w.dwell(1.5 if step[0] == "drain" else 0.4)
             strike(w)
             set_faults(w, slow)
             asking.join()
-        cluster.insist(*steps[-1], *QUICKLY)
+        cluster.insist(*steps[-1])
         w.settle()

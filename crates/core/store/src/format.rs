@@ -12,7 +12,7 @@ use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
 
 use crate::disk::layout::{LONGEST_RING, Layout, Tuning};
-use crate::disk::shadow::{self, Proof};
+use crate::disk::shadow::{self, Proof, Run};
 use crate::disk::superblock::{MARK_ADDRESS, Superblock, mark};
 use crate::io::{Io, Purpose};
 use crate::journal::Fillers;
@@ -67,14 +67,15 @@ impl Format {
     /// As [`OpenOptions::tears_cleanly`](crate::OpenOptions::tears_cleanly) would declare it later.
     pub fn tearing_cleanly(self) -> Self {
         let layout = &self.superblock.layout;
-        let places = [0, 1].map(|n| layout.data.start + n * layout.shadow_blocks());
-        Self::of(Superblock { proof: Proof::Shadows { places }, ..self.superblock })
+        let mut all = Run::all(layout);
+        let runs = std::array::from_fn(|_| all.next().expect("they are a small part of any drive"));
+        let proof = Proof::shadows(runs, layout, Default::default());
+        Self::of(Superblock { proof, ..self.superblock })
     }
 
     fn of(mut superblock: Superblock) -> Self {
-        let unused = shadow::unused(&superblock.identity, superblock.layout.shadow_blocks());
-        let places = superblock.proof.places().into_iter().flatten();
-        let places = places.flat_map(|place| (place..).zip(unused.as_chunks().0.iter().copied()));
+        let unused = shadow::unused(&superblock.identity, &superblock.layout, superblock.proof);
+        let places = unused.iter().map(|(address, block)| (*address, block.as_chunks().0[0]));
         // Every slot, so that no superblock of an earlier store survives.
         let [[first, even], [second, odd]] = [0, 1].map(|generation| {
             superblock.generation = generation;

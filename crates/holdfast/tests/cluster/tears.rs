@@ -23,9 +23,8 @@ fn a_drive_with_garbage_returns_to_seals_and_is_named_until_it_is_declared_again
     save(&mut connect(&cluster.volume("db", "--size 8M")?)?, &data)?;
     let path = cluster.process("server1")?.drives.remove(0);
     cluster.stop(&["server1"])?;
-    // A format puts the places for shadows there.
     let found = json(&cluster, &format!("drive inspect {}", path.display()))?;
-    let place = found["layout"]["data"]["start"].as_u64().context("no data area")?;
+    let place = found["shadow_places"][1][0].as_u64().context("no shadows")?;
     File::options().write(true).open(&path)?.write_all_at(&[7; 512], place * BLOCK_BYTES as u64)?;
     cluster.start(&["server1"])?;
     await_tears(&cluster, ["found-dirty", "cleanly", "cleanly"])?;

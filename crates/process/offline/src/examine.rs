@@ -28,6 +28,8 @@ pub struct Summary {
     /// What a server would choose for this drive on this machine.
     pub sync_method: SyncMethod,
     pub tears: Tears,
+    /// The blocks of each, with that sync method.
+    pub shadow_places: Vec<Vec<u64>>,
     pub capacity_bytes: u64,
     /// Includes overwritten data that is still in the journal.
     pub used_bytes: u64,
@@ -185,6 +187,7 @@ fn summarise(format: u32, store: &Store, sync_method: SyncMethod, started: Insta
         size_bytes: bytes(store.layout().blocks),
         sync_method,
         tears: holdfast_replica::tears(store),
+        shadow_places: store.proof().places(store.layout()),
         capacity_bytes: bytes(store.space().capacity),
         used_bytes: bytes(store.space().used),
         objects: store.activity().objects,

@@ -195,7 +195,7 @@ impl World {
                 };
                 let drive = process.drive.as_mut().expect("a shard has a drive");
                 let tuning = holdfast_store::Tuning::for_drive(DRIVE_BLOCKS);
-                crate::formatting::format_if_blank(drive, 0, &config, tuning);
+                crate::formatting::format_if_blank(drive, 0, &config, tuning, false);
                 let mut shard = Shard::new(now, config);
                 shard.add_drive(format!("slot{}", id.index), DRIVE_BLOCKS, Default::default());
                 Core::Shard(Box::new(shard))

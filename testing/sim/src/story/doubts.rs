@@ -1,7 +1,7 @@
 //! Groups whose last writes are damaged, and their seals too.
 //!
 //! Invariant: such a group may wait only for drives that are really gone, and only if another that the write
-//! waited for has really been harmed. A cut is no cause. The nemesis says so, and the group is not asked.
+//! waited for has really been harmed. A cut is a cause only on a drive that is wrongly declared to tear cleanly. The nemesis says so, and the group is not asked.
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{Place, PlaceKind, Request, TrustSurvivors};
@@ -56,21 +56,26 @@ impl World<'_> {
         (last_begun..=record.config).any(|config| {
             let was_awaited = |drive| record.terms_in(config).any(|term| term.drive == drive);
             let answering = up.iter().filter(|it| was_awaited(it.1)).map(|it| it.0);
-            was_awaited(missing) && self.excuses.doubted_tail(answering)
+            let was_cut = answering.clone().any(|slot| self.may_doubt_after_a_cut(slot));
+            was_awaited(missing)
+                && (self.excuses.doubted_tail(answering) || self.excuses.misdeclared_drive(was_cut))
         })
     }
 
-    /// Whether its last writes are damaged on some drive that was really harmed.
+    /// Whether its last writes are damaged on some drive that was really harmed, or doubted by two that are misdeclared.
     pub(super) fn doubts_beside_damage(&mut self, group: GroupId) -> bool {
         let (record, mut reports) = (self.auditor.record(group).clone(), self.drive_reports());
         reports.retain(|(_, it)| it.drive.is_some_and(|drive| record.awaits(drive)));
-        reports.iter().flat_map(|(_, it)| &it.copies).any(|copy| {
+        let is_stalled = reports.iter().flat_map(|(_, it)| &it.copies).any(|copy| {
             copy.group == group
                 && matches!(copy.state, CopyState::Stalled(Stall::NewestIsDamaged { .. }))
-        }) && reports
-            .iter()
-            .any(|(_, it)| it.drive.is_some_and(|it| self.nemesis.harmed.contains(&it)))
-            && self.excuses.doubted_tail(reports.iter().map(|it| it.0))
+        });
+        let is_harmed = |drive| self.nemesis.harmed.contains(&drive);
+        let has_harm = reports.iter().any(|(_, it)| it.drive.is_some_and(is_harmed));
+        let cut = reports.iter().filter(|it| self.may_doubt_after_a_cut(it.0)).count();
+        is_stalled
+            && ((has_harm && self.excuses.doubted_tail(reports.iter().map(|it| it.0)))
+                || self.excuses.misdeclared_drive(cut >= 2))
     }
 
     fn group_in_doubt(&mut self) -> Option<(GroupId, Vec<DriveId>)> {
@@ -94,10 +99,14 @@ mod tests {
     use crate::story::last_writes::*;
     use crate::story::witnesses::Plot;
     use crate::world::Role;
-    use crate::{Excuse, Profile};
+    use crate::{Excuse, Profile, Tearing};
 
     fn keeps_the_promises(plot: Plot<'static>) {
-        keeps_the_promises_in(0..4, plot);
+        keeps_the_promises_in(with_seals_and_shadows(0..4), plot);
+    }
+
+    fn with_seals_and_shadows(seeds: impl IntoIterator<Item = u64>) -> impl Iterator<Item = u64> {
+        seeds.into_iter().flat_map(|seed| [seed, seed + Tearing::Declared.first_seed()])
     }
 
     /// Even seeds rot the write's data, and odd ones its journal block.
@@ -211,14 +220,20 @@ mod tests {
         }
     }
 
-    /// Only the third copy knows that the write was whole. Its data is rotten there too.
+    /// Only the third copy knows that the write was whole. Its data is rotten there too, and it has no shadow.
     #[test]
     fn a_trusted_survivor_does_not_take_back_a_write_that_it_doubts() {
-        for seed in [1, 3] {
+        for seed in with_seals_and_shadows([1, 3]) {
             let mut world = World::new(Scenario::draw(seed, Some(Profile::SharedTails)), None);
             world.boot().unwrap();
             world.write_everything();
             let plot: Plot = |world, [a, b, c]| {
+                if world.slots[c].tears.is_declared_clean {
+                    world.cut_power(c);
+                    world.declare(c, false);
+                    world.restore_power(c);
+                    world.await_health()?;
+                }
                 let harms =
                     [(a, Harm::RotWithSeals), (b, Harm::RotWithSeals), (c, Harm::RotOfData)];
                 harm_the_last_write(world, harms, &[])?;
@@ -253,18 +268,22 @@ mod tests {
             world.restore_power(c);
             world.quiesce()
         }
-        keeps_the_promises(|world, cast| plot(world, cast, Harm::RotWithSeals));
-        keeps_the_promises(|world, cast| plot(world, cast, Harm::LostWithoutTrace));
+        // A shadow would mend the first drive's data.
+        keeps_the_promises_in(0..4, |world, cast| plot(world, cast, Harm::RotWithSeals));
+        keeps_the_promises_in(0..4, |world, cast| plot(world, cast, Harm::LostWithoutTrace));
     }
 
-    /// The damaged copy returns next, and the intact one last.
+    /// The damaged copy returns next, and the intact one last. With shadows a later frame may show that the write was
+    /// whole. That survivor is then offered like any other, and trusting it must lose nothing.
     #[test]
     fn nor_is_a_lone_one_whose_last_write_has_rotted_with_its_seal() {
         keeps_the_promises(|world, [a, b, c]| {
             harm_the_last_write(world, [(a, Harm::RotOfData), (b, Harm::RotWithSeals)], &[a, c])?;
             world.read_everything();
             world.run_for(millis(10_000))?;
-            assert_eq!(world.status()?.groups_with_survivor, [], "trust-survivor is advised");
+            if !world.slots[b].tears.is_declared_clean {
+                assert_eq!(world.status()?.groups_with_survivor, [], "trust-survivor is advised");
+            }
             trust_the_survivor(world)?;
             for late in [a, c] {
                 world.restore_power(late);

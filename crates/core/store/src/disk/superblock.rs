@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligne
 
 use super::layout::{Layout, MAX_ROOT_PAGES, SUPERBLOCK_SLOTS, Tuning};
 use super::node::{NodeRef, Totals, Tree};
-use super::shadow::Proof;
+use super::shadow::{Proof, RUNS};
 use crate::{Identity, Label, Owner};
 
 const FORMAT: Format = Format::new(
@@ -136,7 +136,7 @@ impl Superblock {
     }
 
     pub fn blocks_for_shadows(&self) -> u64 {
-        self.proof.places().map_or(0, |_| 2 * self.layout.shadow_blocks())
+        u64::from(self.proof.has_shadows()) * RUNS as u64 * self.layout.shadow_run_blocks()
     }
 
     pub fn session_of(&self, sequence: u64) -> Option<u64> {
@@ -251,12 +251,8 @@ impl Superblock {
             sessions: sessions.map(|[id, at]| Session { id: id.get(), first: at.get() }).collect(),
         };
         let Totals { nodes, leaf_bytes, buffered, objects } = superblock.index.totals;
-        let is_a_place = |place: &u64| {
-            let layout = &superblock.layout;
-            layout.data.contains(place) && place.is_multiple_of(layout.shadow_blocks())
-        };
         let is_plausible = superblock.generation.max(superblock.journal_start) < MAX_COUNTER
-            && superblock.proof.places().iter().flatten().all(is_a_place)
+            && superblock.proof.is_plausible(&superblock.layout)
             && nodes <= superblock.layout.blocks
             && leaf_bytes.max(buffered).max(objects) <= nodes * BLOCK_BYTES as u64;
         is_plausible.then_some(superblock)
@@ -283,15 +279,34 @@ fn checksum_of(block: &[u8]) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_block::{BlockSet, Checksum, Epoch, LayerId};
+
     use super::*;
+    use crate::disk::entry::{ObjectId, Prefix};
+    use crate::disk::node::{Child, Summary};
+    use crate::disk::shadow::Run;
+    use crate::disk::slot::Address;
     use crate::{LONGEST_HOST_ID, LONGEST_SERVER_NAME};
 
     #[test]
     fn the_longest_owner_fits_beside_the_longest_roots() {
-        // A number takes at most a quarter more as a varint, and a byte for rounding.
-        let roots = size_of::<(Tree, Option<NodeRef>)>() * 5 / 4 + 16;
+        let most = u64::MAX;
+        let node = NodeRef { copies: [Address::new(1); 2], checksum: Checksum(most) };
+        let summary = Summary {
+            height: u8::MAX,
+            first: ObjectId { prefix: Prefix::LIMIT, index: u32::MAX, layer: LayerId(u32::MAX) }
+                .at(u8::MAX),
+            // Too many runs to be listed.
+            first_blocks: BlockSet::from_bytes([0x55; 32]),
+            newest: Epoch { config: u32::MAX, round: u32::MAX }.at(most),
+            is_underfull: true,
+            is_drained: true,
+        };
+        let totals = Totals { nodes: most, leaf_bytes: most, buffered: most, objects: most };
+        let roots = (Tree { root: Some(Child { node, summary }), totals }, Some(node));
+        let roots = Release::LATEST.size_of(&roots).unwrap();
         let owner = Owner::new(&"h".repeat(LONGEST_HOST_ID), &"s".repeat(LONGEST_SERVER_NAME));
-        let proof = Proof::Shadows { places: [1 << 36; 2] };
+        let proof = Proof::Shadows { runs: [Run(u32::MAX); RUNS], places: 8 };
         let owner = Release::LATEST.size_of(&(Some(owner), Some(u64::MAX), proof, true)).unwrap();
         assert!(size_of::<Fields>() + roots + owner < BLOCK_BYTES, "{roots} and {owner} bytes");
     }

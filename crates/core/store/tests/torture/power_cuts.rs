@@ -163,7 +163,7 @@ fn crash(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
     tally.add("cuts during a barrier", flushing);
     let has_fua = |operation: &Operation| matches!(operation, Operation::Write { fua: true, .. });
     tally.add("cuts during a write with FUA", rig.drive.in_flight().any(has_fua));
-    tally.add("cuts with shadows", rig.store().proof().places().is_some());
+    tally.add("cuts with shadows", rig.store().proof().has_shadows());
     tally.add("cuts during a checkpoint", activity.checkpoint);
     tally.add("cuts during a compaction", activity.compaction);
     tally.add("cuts during a discard", activity.discard);

@@ -1,8 +1,72 @@
 # Where a fleet's time goes
 
-One table for each run at full size. A separate model run measured this one.
+One table for each run at full size. [The questions](questions-for-release-4.md) were written first.
+
+## Release 4, with the funnel, shared packets, shared word and pools
+
+**Offered 2 million commits a second, 300 servers in one pool went on serving.** All 300 generators finished, and carried 240,000 a second, which is 69% of the bare program's most. No answer was wrong.
+But 13,600 changes of groups were proposed, where the aim is under 384, and 69 of 300 `verify` guests got no write in 25 s.
+
+The build was c4d366c6c. Each figure is from one run of `scripts/many-machines`, on 150 virtual machines of 6 cores, each with two servers of one shard and two gateways. Their hosts took back up to four cores,
+and round trips took 2 ms or more. Drives were simulated, in memory. Triples are the median machine, the one at 90%, and the last. The overload on one machine [had not passed yet](sharing-a-full-network.md#what-is-left).
+
+| Phase | The limit, `bare_commits` | Holdfast | Release 3 |
+|---|--:|--:|--:|
+| 38,400 groups founded and balanced, s | | 27 | 27 |
+| Volumes created and attached, s | Not counted | 98 / 100 / 102 | 232 / 237 / 259 |
+| Clients opened, s | Under 1 | 3.0 / 3.1 / 3.2, with 64 at once | 146 / 150 / 162, in turn |
+| 100,000 commits a second: p50, ms | 6.0 / 9.9 / 82 | 160 / 336 / 14,090 | 326 / 518 / 1,933 |
+| p99, ms | 165 / 186 / 587 | 2,638 / 10,093 / 24,379 | 6,652 / 9,372 / 14,550 |
+| Changes proposed | None needed | 9,580 | 86,526 |
+| 2 million offered for 25 s: carried each second | 347,000 | **240,000** | No generator finished |
+| Changes proposed | None needed | 13,600, with 2,295 takeovers | 123,630, with 37,418 |
+| The longest request, s | | 81 | Over 120 |
+| From the load's end until all was read back, s | | 29 / 37 / 57 | |
+
+| Each machine with 2 million offered, in cores | The limit | Holdfast |
+|---|--:|--:|
+| Two servers | 0.36 / 0.43 / 0.49, for everything | 1.15 / 1.30 / 1.50 |
+| Two gateways | | 0.51 / 0.66 / 0.89 |
+| The generators | | 0.53 / 0.60 / 0.68 |
+| All that was busy, with the tunnels | 2.0 / 2.2 / 2.7 | 3.6 / 4.0 / 4.3 |
+| Taken by the host | 0.7 / 1.9 / 3.3 | 0.6 / 2.1 / 3.7 |
+| On disk | None | None |
+| Packets sent each second; MB | 21,400; 30 | 22,300; 24 |
+| A manager | | **0.9** |
+
+- **The machines waited for the network,** which carried as many packets as it did for the bare program. Of the slowest commits' time, 97% was spent in the gateway's line. At 100,000 that was 64%, and 29% was the network.
+- **The last were the slower machines.** The tenth with the worst p99 lost 1.5 cores to their hosts, against a median of 0.6. One manager logged 39 convictions for limping, and each moves hundreds of groups.
+- **The managers are still saturated,** where a scripted benchmark had shown a fifth of a core. They were not profiled. Over 3,000 groups were being given new members.
+- Opening took almost exactly 3 s everywhere, which is three rounds of a lane's patience. On 24 machines it takes 0.3 s. So the managers probably did not answer in time.
+- The first step began up to 9 s late on some machines, and the second followed it on a fleet that was not healthy. No faults were staged.
+
+### The same machines as 25 pools of 12 servers
+
+**The bare program carried 1,635,000 a second,** which is 4.7 times as many as in one pool. So pools are the layout in which to seek 2 million.
+
+**Holdfast's run is incomplete.** Creating and attaching took 176 / 286 / 318 s, with the managers saturated, and we did not wait for it. So only 203 of 300 generators ran, and some began 42 s late.
+Offered 1,354,000 between them, they carried 836,000, each in its own 20 s. In the common 20 s, the gateways counted 589,000 writes a second. There were 6,747 proposals, and no wrong answer.
+A planner now runs once for each pool, which is the first suspect for the managers' time.
+
+### 24 machines with a server each, and 3,200 volumes
+
+The two clusters had different machines. In the first, two or three were starved by their hosts, so compare each column only with its bare program.
+
+| | 529e93bd | With shared packets and word | The same, three shards |
+|---|--:|--:|--:|
+| The bare program at 2,000 a second for each server: p50; p99, ms | 14; 1,075, and later 43; 2,460 | 5.5; 20 | |
+| Holdfast | 133; 9,437, and later 96; 9,699 | 52; 252, and later 47; 165 | 54; 191 |
+| Packets a second for each machine, where the bare program sends 13,000 | 16,900 to 21,100 | 15,700 to 18,300 | 29,700 |
+| A server's cores | 0.75 | 0.84 | 1.36 |
+| The most carried; the bare program's | 120,000; 121,000 | 148,000; 235,000 | 188,000; 235,000 |
+| Proposals in that overload | 206 | 448 | 346 |
+
+So p50 is 9 times the bare program's, and p99 8 to 13 times, against aims of 2.5 and 2. With three shards no thread was full, and p50 did not fall. Without empty flushes it was 41 ms. We have not found where that time goes.
+With one shard, the server's thread limits the most, at 0.97 of a core. Four pools of six let the bare program carry 277,000, against 121,000 just before.
 
 ## Release 3 (75f44bde)
+
+A separate model run measured this one.
 
 **Offered 2 million commits a second, 300 servers stopped serving, with no fault injected.** Every load generator had a request unanswered for 120 s. None saw wrong data.
 

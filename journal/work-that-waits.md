@@ -9,7 +9,7 @@ Commit **caa8f3b87** is in this history as a parent of a merge that changes noth
 - word shared among groups, flushes that pass a changing group, and one table of requests
 - reports of changes only, and one rate for counting again and handing back
 
-Each has its journal entry there. [The last full-size run](where-the-time-goes.md) was of that code. To go on, start from that commit's tree, and add this file's later neighbours.
+Each has its journal entry there. [The last full-size run](where-the-time-goes.md) was of that code. To go on, start from that commit's tree, and add this file.
 
 ## Why it waits
 
@@ -25,6 +25,9 @@ Two of those, the projects' comparison and the API's check, have not been run ag
 | `an_overload_of_cores_or_of_drives_changes_no_group` | It is new, and its simulation returned an error. Not traced. |
 
 The overload on real processes fails there too: balancing goes on in it, and a volume's turn can take seconds. 7b702eee8 bounds the turn, and has not been simulated.
+
+A smaller set, 020649d8a and its successors, has only shadows, packets, couriers, the hint, the second thread and the fixes. Its planted bugs in the cores were caught, as far as they ran. Seed 289 of `snapshots` failed there with a refused read,
+which 49c6de3ec may excuse. Its other searches had not all ended.
 
 ## What we got wrong
 

@@ -148,7 +148,7 @@ class Machine:
             gateway, number = volume
             name = f"g{gateway}-{number if number >= 0 else 'verified'}"
             size = f"{50 + (gateway + number * 7919) % 451}G"
-            self.insist("volume", "create", name, "--size", size, unless="exists")
+            self.insist("volume", "create", name, "--size", size, "--hypervisor", f"g{gateway}", unless="exists")
             self.insist("volume", "attach", name, "--gateway", f"g{gateway}")
 
         each(make, [(it, number) for it in self.gateways for number in range(-1, self.plan.volumes_of(it))], callers)

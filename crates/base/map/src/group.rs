@@ -1,6 +1,6 @@
 //! Which drives hold a group, and which of them count.
 //!
-//! Invariant: every change to a [`GroupRecord`] raises `config` by one and is a compare-and-swap
+//! Invariant: every change to a [`GroupRecord`] raises `config` or `advice`, and is a compare-and-swap
 //! in etcd. The counted members include the primary, and no proposal is accepted unless they
 //! [suffice](GroupRecord::suffices), together with any members that are witnesses.
 
@@ -28,6 +28,8 @@ pub struct GroupRecord {
     /// moved from another that a second map founded with the same id.
     pub origin: u32,
     pub config: u32,
+    /// How many changes have been [only advice](Self::differs_only_in_advice), and so have left `config` alone.
+    pub advice: Since<4, u32>,
     pub primary: DriveId,
     /// Three, or more while a copy moves. The first leads whenever it is counted and healthy.
     pub members: Vec<Member>,
@@ -126,7 +128,7 @@ impl Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub group: GroupId,
-    /// The config that the proposer judged. The proposal is void in any other.
+    /// The config that the proposer judged. The proposal is void in any other, but outlasts advice.
     pub config: u32,
     pub primary: DriveId,
     pub counted: Vec<DriveId>,
@@ -157,6 +159,7 @@ impl GroupRecord {
             id,
             origin: (drives.iter().fold(1, mix) >> 32) as u32,
             config: 1,
+            advice: Since::default(),
             primary: drives[0].0,
             members,
             history_from: 1,
@@ -330,7 +333,7 @@ pub struct Route {
     pub record: GroupRecord,
     /// One for each of [`GroupRecord::drives`].
     pub sites: Vec<Site>,
-    /// Rises whenever a site changes. It only orders routes of the same config.
+    /// Rises with [advice and with a site's change](GroupRecord::sites_revision). It only orders routes of the same config.
     pub sites_revision: u64,
     /// Of the map that it was taken from. A drive that acts on the route can then expose an older map,
     /// or a fork, even if it had the route from a peer.

@@ -3,6 +3,7 @@
 //! Invariant: these are plain values. Managers keep them in etcd; servers and gateways only ever
 //! see the few [`Route`]s and [`Grant`]s that concern them.
 
+mod advice;
 mod attachment_id;
 mod attachments;
 mod copy_up;
@@ -21,6 +22,7 @@ mod volume;
 mod vote;
 mod witness;
 
+pub use advice::edition_of;
 pub use attachment_id::{AttachmentId, BadAttachmentId};
 pub use attachments::{
     Attachment, Attachments, Deposed, Leaving, MOST_OFFERS, Move, Phase, Refusal, Role, Successor,

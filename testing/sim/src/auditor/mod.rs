@@ -8,6 +8,7 @@
 
 mod errors;
 mod fencing;
+mod pauses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,6 +23,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::errors::Errors;
 use self::fencing::{Breach, Fencing};
+use self::pauses::Pauses;
 use crate::opened::Opened;
 use crate::world::World;
 
@@ -32,7 +34,7 @@ const EVENTS_PER_BLOCK: u64 = 12;
 pub struct Auditor {
     /// The newest that any manager has seen.
     records: BTreeMap<GroupId, GroupRecord>,
-    /// A different record with the same config. Only an etcd that forks or goes back can make one.
+    /// A different record of the same edition. Only an etcd that forks or goes back can make one.
     rivals: BTreeMap<GroupId, GroupRecord>,
     member_changes: BTreeMap<GroupId, u32>,
     slots: BTreeMap<DriveId, usize>,
@@ -53,6 +55,7 @@ pub struct Auditor {
     claims: Vec<Claim>,
     errors: Errors,
     pub fencing: Fencing,
+    pub pauses: Pauses,
     breaches: Vec<Breach>,
     /// The last epoch that each copy was found to have activated, so that no budget goes on it again.
     activated: BTreeMap<(DriveId, GroupId), Epoch>,
@@ -91,10 +94,14 @@ enum Fact {
     Holds(Version, Option<Extent>),
 }
 
+fn edition(record: &GroupRecord) -> (u32, u32) {
+    (record.config, *record.advice)
+}
+
 impl Auditor {
     pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>, has_lost_map: bool) {
         for record in groups {
-            if self.records.get(&record.id).is_none_or(|known| known.config < record.config) {
+            if self.records.get(&record.id).is_none_or(|known| edition(known) < edition(record)) {
                 let known = self.records.insert(record.id, record.clone());
                 let trusted = record
                     .trusted
@@ -109,7 +116,7 @@ impl Auditor {
                     *self.member_changes.entry(record.id).or_default() += 1;
                 }
             } else if has_lost_map
-                && self.records[&record.id].config == record.config
+                && edition(&self.records[&record.id]) == edition(record)
                 && self.records[&record.id] != *record
             {
                 self.rivals.insert(record.id, record.clone());
@@ -146,6 +153,7 @@ impl Auditor {
     }
 
     pub fn overhear(&mut self, key: &ChecksumKey, from: Endpoint, to: Endpoint, message: &Message) {
+        self.pauses.overhear(message);
         self.errors.overhear(from, to, message);
         self.breaches.extend(self.fencing.overhear(message));
         match message {

@@ -3,6 +3,7 @@
 //! Invariant: each looks only at the state, never at how its last edit fared, so it can be asked
 //! again after any outcome. It is finished when the map shows what it wanted.
 
+pub mod advice;
 pub mod affected;
 pub mod attachments;
 pub mod balance;

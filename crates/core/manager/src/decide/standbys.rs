@@ -257,8 +257,7 @@ fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
     }
 }
 
-/// Every change of a record pauses its group for a moment, so an absent drive gets the same grace
-/// as a copy would.
+/// An absent drive gets the same grace as a copy would, or each restart would change many records.
 fn is_usable(view: View, config: &Config, group: &GroupRecord, drive: DriveId) -> bool {
     match view.condition(drive) {
         _ if view.is_left_alone(group.id, drive) => false,

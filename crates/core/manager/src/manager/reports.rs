@@ -89,7 +89,7 @@ impl Manager {
                 self.orders.entry(shard).or_default().releases.insert((
                     drive,
                     group.id,
-                    group.config,
+                    group.edition(),
                 ));
             }
         }
@@ -128,7 +128,7 @@ impl Manager {
             if let Some(let_go) = erasure::as_let_go(copy) {
                 let group = self.map.groups.get(&copy.group);
                 match group.filter(|it| erasure::may_release(self.view(now), it, drive, let_go)) {
-                    Some(group) => orders.releases.extend([(drive, group.id, group.config)]),
+                    Some(group) => orders.releases.extend([(drive, group.id, group.edition())]),
                     None => self.upkeep.agenda.add(copy.group, summary.freshness.0, false),
                 }
                 continue;

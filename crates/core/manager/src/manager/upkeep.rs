@@ -21,7 +21,7 @@ use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::Need;
 use crate::decide::founding::Plan;
 use crate::decide::standbys::Candidates;
-use crate::decide::{elections, erasure, limps, notices, placement, rebuild};
+use crate::decide::{advice, elections, erasure, limps, notices, placement, rebuild};
 use crate::etcd::{Priority, Revision};
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Mirror, Record, is_elective, shuffle};
@@ -241,11 +241,11 @@ impl Manager {
             }
             match next {
                 Some(next) if takes_room(group, &next) => {
-                    self.upkeep.growing.insert(id, group.config);
-                    let has_changed = last_plan.get(&id).is_some_and(|&it| it != group.config);
+                    self.upkeep.growing.insert(id, group.edition());
+                    let has_changed = last_plan.get(&id).is_some_and(|&it| it != group.edition());
                     if has_changed { &mut changed } else { &mut steady }.push(view.succeed(next));
                 }
-                Some(next) => batch.push(self.map.put(Record::Group(view.succeed(next)))),
+                Some(next) => batch.push(advice::put(&self.map, view.succeed(next))),
                 None => {}
             }
             if steady.len() == placement::MOST_AT_ONCE {
@@ -309,7 +309,7 @@ impl Manager {
             erasure::enforce(view, group, &mut next);
             if next.standbys != group.standbys {
                 next.forget_strangers();
-                batch.push(self.map.put(Record::Group(view.succeed(next))));
+                batch.push(advice::put(&self.map, view.succeed(next)));
             }
         }
         let next = groups.next().map_or(GroupId(0), |group| group.id);
@@ -410,7 +410,7 @@ fn takes_room(old: &GroupRecord, new: &GroupRecord) -> bool {
 /// moves, each for the same room. Only one of their plans may take effect.
 fn give_out_room(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
     let round = map.put(Record::BalanceRound(map.balance_round + 1));
-    groups.into_iter().fold(round, |edit, group| edit.and(map.put(Record::Group(group))))
+    groups.into_iter().fold(round, |edit, group| edit.and(advice::put(map, group)))
 }
 
 fn begin_moves(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {

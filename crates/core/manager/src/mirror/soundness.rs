@@ -56,6 +56,7 @@ fn is_sound_group(group: &GroupRecord, keys: &BTreeSet<Key>) -> bool {
     let drives: BTreeSet<_> = group.members.iter().map(|member| member.drive).collect();
     group.id.0 < MOST_GROUPS
         && (1..MOST_COUNTED_IN_32_BITS).contains(&group.config)
+        && *group.advice < MOST_COUNTED_IN_32_BITS
         && drives.len() == group.members.len()
         && drives.contains(&group.primary)
         && group.drives().all(|drive| keys.contains(&Key::Drive(drive)))

@@ -55,9 +55,9 @@ impl Mirror {
 
     pub(super) fn summarise(&mut self, id: GroupId) {
         let group = &self.groups[&id];
-        // Its drives are fixed within a config and their `moves` only rise, so the sum does too.
+        // Its drives are fixed within an edition and their `moves` only rise, so the sum does too.
         let drives = group.drives().filter_map(|drive| self.drives.get(&drive));
-        let freshness = (group.config, drives.map(|drive| drive.moves).sum());
+        let freshness = (group.config, group.sites_revision(drives.map(|it| it.moves).sum()));
         self.summaries.set(id, Summary { freshness, is_regular: self.is_regular(group) });
     }
 

@@ -73,7 +73,9 @@ impl Mirror {
 
 fn check_group(old: &GroupRecord, new: &GroupRecord) -> Verdict {
     let id = new.id;
-    must!(new.config > old.config, "{id} changed without a new config");
+    let is_advice =
+        new.config == old.config && new.advice > old.advice && new.differs_only_in_advice(old);
+    must!(new.config > old.config || is_advice, "{id} changed without a new config");
     must!(new.origin == old.origin, "{id} was founded anew");
     must!(new.pool == old.pool, "{id} changed pools");
     let has_distinct_members = |group: &GroupRecord| {

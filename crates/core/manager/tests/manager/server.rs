@@ -311,8 +311,8 @@ impl Server {
         for route in routes {
             assert!(route.is_sound());
             let known = self.routes.entry(route.record.id).or_insert(route.clone());
-            if route.record.config == known.record.config {
-                assert_eq!(route.record, known.record, "one config has two records");
+            if route.record.edition() == known.record.edition() {
+                assert_eq!(route.record, known.record, "one edition has two records");
             }
             if route.freshness() > known.freshness() {
                 *known = route;

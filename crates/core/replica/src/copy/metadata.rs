@@ -27,7 +27,7 @@ pub const DAMAGE: u64 = 4;
 pub const DISAGREEMENT: u64 = 5;
 const STRETCHES: List = List { first: 16, per_row: 2, most: MOST_STRETCHES };
 const BREAKS: List = List { first: 32, per_row: 3, most: Lineage::BREAKS };
-/// Plus a number made from a config and a part of its route.
+/// Plus a number made from an edition of the record and a part of its route.
 pub const ROUTE: u64 = 1 << 48;
 pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 /// Plus a volume's id.

@@ -27,8 +27,8 @@ impl Standby {
         }
     }
 
-    pub fn handle_release(&mut self, cx: &Context, config: u32) {
-        if config == cx.route.record.config {
+    pub fn handle_release(&mut self, cx: &Context, edition: u32) {
+        if edition == cx.route.record.edition() {
             self.released_at = Some(cx.now());
         }
     }

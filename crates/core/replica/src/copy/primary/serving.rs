@@ -1,6 +1,6 @@
 //! The parts of a primary whose epoch serves, and the way of each request to its part.
 
-use holdfast_map::LaneId;
+use holdfast_map::{GroupRecord, LaneId};
 use holdfast_wire::peer::Room;
 use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
 
@@ -109,6 +109,15 @@ impl Serving {
             reads.advance(cx, &mut Judges { sequencer, lease, streams, fences }, damage);
             // A repair may have completed the merge that a write was waiting for.
             streams.advance(cx, sequencer, fences);
+        }
+    }
+
+    /// The epoch goes on under a record that follows `earlier`.
+    pub fn reconsider(&mut self, cx: &mut Context, earlier: &GroupRecord) {
+        self.roster.reconsider(cx, &mut self.sequencer, earlier);
+        // It may have taken a loss for final. Managers repeat its task.
+        if cx.route.record.may_have_old_copies() && !earlier.may_have_old_copies() {
+            self.layer_tasks.layer_merge = None;
         }
     }
 

@@ -9,7 +9,7 @@
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, Version};
-use holdfast_map::{GroupRecord, Route};
+use holdfast_map::{GroupRecord, Route, edition_of};
 use holdfast_store::{Change, Entry, Refusal};
 
 use super::{Copies, Held};
@@ -173,10 +173,15 @@ impl Copies {
         let cx = &mut Context { shared, local: &mut self.local, route };
         let is_new_config =
             old.as_ref().is_none_or(|(old, _)| old.record.config != route.record.config);
-        let mut roles = old.map_or_else(|| Roles::new(cx), |(_, roles)| roles);
+        let (earlier, roles) = old.map(|(route, roles)| (route.record, roles)).unzip();
+        let mut roles = roles.unwrap_or_else(|| Roles::new(cx));
         if is_new_config && !self.is_hung {
             roles.leave_role(cx);
             roles.take_role(cx);
+        } else if let Some(earlier) = earlier.filter(|it| it.advice != route.record.advice)
+            && !self.is_hung
+        {
+            roles.take_advice(cx, &earlier);
         }
         self.copies.insert(group, Held::new(route.clone(), roles));
         self.note_change(shared, group);
@@ -232,12 +237,12 @@ impl Copies {
         Learned::Nothing
     }
 
-    /// A manager has found that the group can spare the copy, in this config.
-    pub fn release(&mut self, shared: &mut Shared, group: GroupId, config: u32) -> Learned {
+    /// A manager has found that the group can spare the copy, in this edition of the record.
+    pub fn release(&mut self, shared: &mut Shared, group: GroupId, edition: u32) -> Learned {
         match self.let_go.get(&group) {
-            Some(&(known, _)) if known <= config => self.erase(shared, group),
+            Some(&known) if edition_of(known) <= edition => self.erase(shared, group),
             _ => {
-                self.with(shared, group, |roles, cx| roles.release(cx, config));
+                self.with(shared, group, |roles, cx| roles.release(cx, edition));
                 Learned::Nothing
             }
         }

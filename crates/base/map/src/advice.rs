@@ -67,6 +67,7 @@ impl GroupRecord {
     /// peace only while the group has two others.
     pub fn invites(&self, drive: DriveId) -> bool {
         self.member(drive).is_some_and(|it| it.counted_since.is_none())
+            && !self.has_moved_from(drive)
             && (!self.excused.contains(&drive)
                 || self.on_probation == Some(drive)
                 || self.has_one_whole_copy())

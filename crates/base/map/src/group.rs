@@ -30,6 +30,8 @@ pub struct GroupRecord {
     pub config: u32,
     /// How many changes have been [only advice](Self::differs_only_in_advice), and so have left `config` alone.
     pub advice: Since<4, u32>,
+    /// The last config that was [planned](crate::Step), so that the epoch before it may have gone on.
+    pub planned: Since<4, u32>,
     pub primary: DriveId,
     /// Three, or more while a copy moves. The first leads whenever it is counted and healthy.
     pub members: Vec<Member>,
@@ -92,7 +94,7 @@ pub struct GroupRecord {
     pub pool: Since<4, PoolId>,
 }
 
-/// One member takes another's place. `from` stays counted until the group serves with `to`.
+/// One member takes another's place. `from` stays counted until the group serves with `to`, and a member until it can be spared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relocation {
     pub from: DriveId,
@@ -160,6 +162,7 @@ impl GroupRecord {
             origin: (drives.iter().fold(1, mix) >> 32) as u32,
             config: 1,
             advice: Since::default(),
+            planned: Since::default(),
             primary: drives[0].0,
             members,
             history_from: 1,

@@ -17,6 +17,7 @@ mod permit;
 mod progress;
 mod receipt;
 mod start;
+mod step;
 mod version;
 mod volume;
 mod vote;
@@ -40,6 +41,7 @@ pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Ta
 pub use progress::ProgressMarks;
 pub use receipt::{ReceiptKey, SavedReceipt};
 pub use start::Start;
+pub use step::Step;
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};
 pub use volume::{
     Backing, Baseline, CacheMode, Claim, Grant, Joint, RateLimits, Source, VolumeSpec,

@@ -1,6 +1,6 @@
 //! Between a gateway's lane and a group's primary.
 //!
-//! Invariant: a stream belongs to one epoch, its writes take effect in the order of their numbers
+//! Invariant: a stream belongs to one epoch at a time, its writes take effect in the order of their numbers
 //! with no gap, and nothing from it takes effect once a higher stream has opened.
 
 use std::time::Duration;
@@ -218,6 +218,12 @@ pub enum Reply {
         stints: Since<4, Stints>,
     },
     Countersigned(Pass),
+    /// Since release 4. It speaks for all the lane's streams that are open in the epoch `from`. They are now open
+    /// at this route's primary, in the [next epoch](Epoch::handed_over), and begin there as a new stream does.
+    HandedOver {
+        from: Epoch,
+        route: Box<Route>,
+    },
 }
 
 impl Reply {

@@ -45,7 +45,7 @@ pub struct Auditor {
     /// Each drive that a group has ever gone on without, and from which write.
     overruled: BTreeSet<(GroupId, DriveId, Version)>,
     /// Writes of data that are not yet reported durable, with their numbers.
-    sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
+    sent: FxHashMap<(StreamId, Epoch), VecDeque<(u64, Data)>>,
     /// Those among them that the primary has yet to merge, by the id of its answer.
     padded: FxHashMap<(StreamId, u64), Write>,
     /// Saying so again vouches for no change that has been made to the fence since.
@@ -66,12 +66,13 @@ pub struct Auditor {
 /// Tells one write from another: where it goes, and the checksum of its first block.
 type Data = (Extent, holdfast_block::Checksum);
 
-/// The first sequence number that each operation was given.
+/// The first sequence that each operation was given.
 #[derive(Default)]
 struct Numbered {
     epoch: Epoch,
     /// While all copies share a shard, no order crosses the network.
     is_heard_from_start: bool,
+    last_change: Version,
     writes: FxHashMap<Data, u64>,
     fences: BTreeMap<(VolumeId, Holder), u64>,
 }
@@ -164,7 +165,10 @@ impl Auditor {
                         .is_some_and(|record| record.loss_of(stream.volume).is_some());
                 if let Some(payload) = write.payload.as_ref().filter(|_| !is_dropped) {
                     let data = (write.extent, payload.checksums[0]);
-                    self.sent.entry(*stream).or_default().push_back((write.number, data));
+                    self.sent
+                        .entry((*stream, write.epoch))
+                        .or_default()
+                        .push_back((write.number, data));
                 }
                 if let Some(merge) = &write.merge {
                     self.padded.insert((*stream, merge.id), write.clone());
@@ -189,10 +193,11 @@ impl Auditor {
         write: Write,
         found: &[Block],
     ) {
-        let Write { number, extent, payload: Some(padded), merge: Some(merge), .. } = write else {
+        let Write { epoch, number, extent, payload: Some(padded), merge: Some(merge), .. } = write
+        else {
             return;
         };
-        let sent = self.sent.entry(stream).or_default();
+        let sent = self.sent.entry((stream, epoch)).or_default();
         let Some(position) = sent.iter().position(|(own, _)| *own == number) else { return };
         let has_data = found.iter().any(|it| matches!(it.content, Content::Data { .. }));
         match merge.padding.merge(extent, &padded.bytes, found, merge.has_parents) {
@@ -215,14 +220,23 @@ impl Auditor {
                     let is_heard_from_start = header.sequence == 1;
                     *numbered = Numbered { epoch, is_heard_from_start, ..Numbered::default() };
                 }
+                if let (Operation::Change(route), true) = (operation, numbered.epoch == epoch) {
+                    let change =
+                        epoch.at_after(header.sequence, route.record.config - epoch.config);
+                    numbered.last_change = numbered.last_change.max(change);
+                }
+                let known = [header.settled, numbered.last_change].into_iter();
+                let known = known.filter(|it| it.epoch == epoch && it.number() <= header.sequence);
+                let changes = known.map(Version::changes).max().unwrap_or(0);
+                let sequence = epoch.at_after(header.sequence, changes).sequence;
                 match operation {
                     _ if numbered.epoch != epoch => {}
                     Operation::Write { extent, payload } => {
                         let data = (*extent, payload.checksums[0]);
-                        numbered.writes.entry(data).or_insert(header.sequence);
+                        numbered.writes.entry(data).or_insert(sequence);
                     }
                     Operation::Fence { volume, fence } => {
-                        numbered.fences.entry((*volume, fence.holder)).or_insert(header.sequence);
+                        numbered.fences.entry((*volume, fence.holder)).or_insert(sequence);
                     }
                     _ => {}
                 }
@@ -258,11 +272,12 @@ impl Auditor {
                 }
                 self.claim("epoch-served", group, epoch, Fact::Activated(epoch));
             }
-            Reply::NoSpace { number, .. } => {
-                self.sent.entry(stream).or_default().retain(|(own, _)| *own != number);
+            Reply::NoSpace { epoch, number } => {
+                self.sent.entry((stream, epoch)).or_default().retain(|(own, _)| *own != number);
             }
             Reply::Progress(progress) => {
-                let (epoch, sent) = (progress.epoch, self.sent.entry(stream).or_default());
+                let (epoch, sent) =
+                    (progress.epoch, self.sent.entry((stream, progress.epoch)).or_default());
                 let done = sent.partition_point(|(number, _)| *number <= progress.durable);
                 let last = sent.drain(..done).next_back();
                 if let Some((_, data)) = last
@@ -293,14 +308,15 @@ impl Auditor {
 
     fn claim(&mut self, kind: &'static str, group: GroupId, epoch: Epoch, fact: Fact) {
         let binds_witnesses = matches!(fact, Fact::Holds(version, _) if version.epoch == epoch);
-        self.claims.push(Claim {
-            kind,
-            group,
-            config: epoch.config,
-            only: None,
-            binds_witnesses,
-            fact,
-        });
+        let config = match fact {
+            // A write that has not been sent is in no config yet.
+            Fact::Holds(version, _) if version == epoch.at(u64::MAX) => {
+                self.numbered.get(&group).map_or(0, |it| it.last_change.config()).max(epoch.config)
+            }
+            Fact::Holds(version, _) if binds_witnesses => version.config(),
+            _ => epoch.config,
+        };
+        self.claims.push(Claim { kind, group, config, only: None, binds_witnesses, fact });
     }
 }
 

@@ -20,10 +20,19 @@ pub struct Count {
     pub peerings: u64,
     pub handovers: u64,
     pub openings: u64,
+    /// These two count every message.
+    pub prepares: u64,
+    pub planned_orders: u64,
 }
 
 impl Pauses {
     pub fn overhear(&mut self, message: &Message) {
+        if let Message::Peer(Envelope { body, .. }) = message {
+            let is_planned =
+                matches!(body, Body::Order { order, .. } if order.next_route().is_some());
+            self.count.planned_orders += u64::from(is_planned);
+            self.count.prepares += u64::from(matches!(body, Body::Prepare { .. }));
+        }
         match *message {
             Message::Peer(Envelope {
                 group,

@@ -1,4 +1,5 @@
 //! A rack's maintenance and return, a rebuild and a drain, with the shipped timers and busy guests.
+//! Or the same deeds at random, each of which meets a storm.
 //!
 //! Invariant: each deed is tallied by itself, from a calm to a calm. The failure that a rebuild follows is not.
 
@@ -8,6 +9,8 @@ use holdfast_manager::api::{Maintenance, PlaceKind, Request};
 
 use crate::Failure;
 use crate::dice::millis;
+use crate::errands::Purpose;
+use crate::nemesis::Fault;
 use crate::world::World;
 
 /// Longer than a primary waits before it hands a group back.
@@ -29,7 +32,7 @@ impl World<'_> {
                     Ok(windows.iter().all(|it| it.groups_relying == 0).then_some(()))
                 })?;
                 let stopped = world.rack_of(rack).into_iter().filter(|it| servers.contains(it));
-                stopped.for_each(|server| world.cut_for(server, millis(1000)));
+                stopped.for_each(|server| world.kill_for(server, millis(1000)));
                 world.run_for(millis(2000))
             })?;
             self.count_pauses("return", |world| {
@@ -64,6 +67,48 @@ impl World<'_> {
         self.calm()
     }
 
+    /// Each storm begins between an order for a change or a handover and its last acknowledgement, or soon after.
+    pub(super) fn strike_at_planned_steps(&mut self) -> Result<(), Failure> {
+        for fault in [Fault::CutServers, Fault::CutServer, Fault::CutRack, Fault::KillServer] {
+            self.scenario.faults.push((fault, self.dice.within(1..=10)));
+        }
+        while self.unshelve()? {}
+        self.rush(1000)?;
+        for _ in 0..3 {
+            for _ in 0..3 {
+                self.await_planned_order()?;
+                self.scenario.faults_per_storm = self.dice.within(1..=3);
+                self.start_storm();
+                let events = self.dice.scale(1, 200);
+                self.strike_after(events - 1);
+                self.wait_out_storm()?;
+            }
+            self.calm()?;
+            self.remove_what_is_drained()?;
+        }
+        self.calm()
+    }
+
+    fn await_planned_order(&mut self) -> Result<(), Failure> {
+        if self.dice.chance(0.15) {
+            self.drain_something()?;
+        } else if self.dice.chance(0.7) {
+            // It is left to run out.
+            let maintenance = Maintenance { seconds: 1, token: Some(self.dice.word()) };
+            let request = Request::StartMaintenance { place: self.draw_place(), maintenance };
+            self.send_errand(millis(1), request, None, Purpose::Stray);
+        }
+        self.auditor.pauses.count = Default::default();
+        // A newcomer is invited first. Guests must be busy by the time that it is counted.
+        self.run_until(millis(1500), |world| world.auditor.pauses.count.prepares > 0)?;
+        self.rush_for(4000);
+        let orders = self.dice.scale(1, 20);
+        let has_struck =
+            self.run_until(millis(1500), |it| it.auditor.pauses.count.planned_orders >= orders)?;
+        self.tally.add("judged", "storms-at-a-planned-step", has_struck.into());
+        Ok(())
+    }
+
     fn count_pauses(
         &mut self,
         deed: &'static str,
@@ -77,7 +122,10 @@ impl World<'_> {
         let (after, count) = (self.groups(), self.auditor.pauses.count);
         let recounted =
             before.iter().zip(&after).filter(|(old, new)| !old.counted().eq(new.counted()));
+        let promoted =
+            before.iter().zip(&after).filter(|(old, new)| old.witnesses().any(|it| new.counts(it)));
         for (name, count) in [
+            ("witnesses-made-members", promoted.count() as u64),
             ("groups", recounted.count() as u64),
             ("peerings", count.peerings),
             ("handovers", count.handovers),

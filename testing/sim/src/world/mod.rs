@@ -91,7 +91,7 @@ impl<'a> World<'a> {
         let mut dice = Dice::new(!scenario.seed);
         let mut world = Self {
             key: ChecksumKey::new(std::array::from_fn(|_| dice.word() as u8)),
-            releases: releases::Releases::new(scenario.seed),
+            releases: releases::Releases::new(scenario.seed | u64::from(scenario.is_serviced())),
             scenario,
             dice,
             now: Time(0),

@@ -15,7 +15,7 @@ mod table;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_block::{Epoch, GroupId, Time, VolumeId};
 use holdfast_map::{AttachmentId, Endpoint, Grant, Route, SavedReceipt, ShardId, VolumeSpec};
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -239,7 +239,24 @@ impl Lane {
         has_moved
     }
 
+    /// The group's primary has ended the epoch `from`, and has passed its streams on to the route's.
+    fn follow_handover(&mut self, from: Epoch, route: Route) {
+        let to = Epoch::handed_over(route.record.config);
+        for user in self.cx.routes.adopt(self.cx.now, route, &mut self.cx.timers) {
+            let RouteUser::Stream(key) = user else {
+                self.reopen(vec![user]);
+                continue;
+            };
+            self.with_volume(key.volume, |volume, cx| {
+                volume.with_stream(cx, key.stripe, |stream, cx, _| stream.move_on(cx, from, to));
+            });
+        }
+    }
+
     fn handle_reply(&mut self, ToLane { stream: id, mut reply }: ToLane) {
+        if let Reply::HandedOver { from, route } = reply {
+            return self.follow_handover(from, *route);
+        }
         let route = match &mut reply {
             Reply::Located(route) => Some(route.clone()),
             Reply::Closed(Closure::NotPrimary(route)) => route.take(),

@@ -291,3 +291,24 @@ fn known_bug_a_gateway_whose_paths_all_lose_packets_is_not_named() {
     };
     assert!(report_after(20) != report_after(0), "the managers hear nothing of it");
 }
+
+#[test]
+fn a_stream_that_is_handed_over_sends_its_unsaved_writes_again_and_opens_nothing() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    let stream = rig.groups[0].stream;
+    rig.groups[0].hand_over(true);
+    rig.settle();
+    assert_eq!((rig.groups[0].stream, rig.groups[0].volatile.len()), (stream, 1));
+    rig.save();
+    assert_eq!((rig.ask(Request::Flush), rig.ask(read(0))), (DONE, filled(1)));
+}
+
+/// Nobody would close it, so it would vouch for its group through any outage.
+#[test]
+fn an_idle_stream_finds_out_that_the_heir_was_never_given_it() {
+    let mut rig = Rig::new();
+    rig.groups[0].hand_over(false);
+    rig.settle();
+    assert!(rig.groups[0].stream.is_some());
+}

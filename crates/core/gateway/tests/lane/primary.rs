@@ -359,4 +359,15 @@ impl Primary {
         self.route.record.config += 1;
         self.epoch = Epoch { config: self.route.record.config, round: 1 };
     }
+
+    /// The next copy takes the lead, and has forgotten what was not saved.
+    pub fn hand_over(&mut self, passes_the_stream: bool) {
+        let (from, stream) = (self.epoch, self.stream.expect("one is open"));
+        self.fail_over();
+        self.epoch = Epoch::handed_over(self.route.record.config);
+        (self.stream, self.progress) =
+            (passes_the_stream.then_some(stream), no_progress(self.epoch));
+        let reply = Reply::HandedOver { from, route: Box::new(self.route.clone()) };
+        self.outbox.push_back(ToLane { stream, reply });
+    }
 }

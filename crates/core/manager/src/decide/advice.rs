@@ -15,3 +15,10 @@ pub fn put(map: &Mirror, next: GroupRecord) -> Edit {
         map.active_release() >= Release::FOUR && previous.config >= map.notices.first_unused_config;
     map.put(Record::Group(if may_advise { next.as_advice_after(previous) } else { next }))
 }
+
+/// For a proposal's record, once it is otherwise ready to be written.
+pub fn planned_if_possible(map: &Mirror, next: GroupRecord) -> GroupRecord {
+    let is_planned = map.active_release() >= Release::FOUR
+        && next.possible_step_after(&map.groups[&next.id]).is_some();
+    if is_planned { GroupRecord { planned: next.config.into(), ..next } } else { next }
+}

@@ -101,7 +101,7 @@ fn is_unwitnessed(route: &Route, proposal: &Proposal) -> bool {
         && record.awaited().any(has_failed)
 }
 
-fn unchanged(cx: &Context) -> Proposal {
+pub fn unchanged(cx: &Context) -> Proposal {
     let record = &cx.route.record;
     Proposal {
         group: record.id,

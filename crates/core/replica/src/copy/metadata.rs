@@ -268,6 +268,20 @@ mod tests {
         let most = [Stretch { base: end(1), through: end(0), config: u32::MAX }; MOST_STRETCHES];
         save_stretches(&mut it.cx(), &most).unwrap();
         assert_eq!(stretches(&it.local.store, GroupId(0)), most);
+        // Two million configs, 16,000 starts, and all the changes that an epoch may have.
+        let far = Epoch { config: (1 << 21) - 1, round: (1 << 28) - 1 }
+            .at_after(1 << 47, Epoch::MOST_CHANGES);
+        let hard_state = HardState {
+            activated: far.epoch,
+            settled: far,
+            settled_under: far.epoch.config,
+            pruned_through: far,
+            shared: far,
+            shared_by_three: far,
+            intact: Intact::Through(far),
+            ..HardState::default()
+        };
+        assert!(encode(Release::LATEST, &hard_state).len() <= holdfast_store::MAX_METADATA_BYTES);
         // No epoch numbers 2^63 operations.
         let (version, max) = (end(0).epoch.at(u64::MAX / 2), u64::MAX);
         let fence = Fence {

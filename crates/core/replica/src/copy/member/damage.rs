@@ -224,7 +224,7 @@ impl Damage {
         add(&mut self.suspects, object, blocks);
     }
 
-    /// A new epoch may count a copy that has what the others lost.
+    /// A new epoch, or a change, may count a copy that has what the others lost.
     pub fn try_again(&mut self) {
         for (&object, &blocks) in &self.lost {
             add(&mut self.suspects, object, blocks);

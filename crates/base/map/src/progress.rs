@@ -63,6 +63,10 @@ impl ProgressMarks {
         some
     }
 
+    pub fn has_the_groups_of(&self, other: &Self) -> bool {
+        self.0.keys().eq(other.0.keys())
+    }
+
     pub fn retain(&mut self, mut keeps: impl FnMut(GroupId) -> bool) {
         self.0.retain(|history, _| keeps(history.group));
     }

@@ -38,9 +38,9 @@ impl<T: Clone> DerefMut for Lent<T> {
 #[derive(Clone)]
 pub struct LentMap<K, V>(Box<[Lent<FxHashMap<K, V>>]>);
 
-impl<K, V> Default for LentMap<K, V> {
+impl<K: Clone, V: Clone> Default for LentMap<K, V> {
     fn default() -> Self {
-        Self(std::iter::repeat_with(Lent::default).take(SHEETS).collect())
+        Self(vec![Lent::default(); SHEETS].into())
     }
 }
 

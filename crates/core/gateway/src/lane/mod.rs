@@ -333,6 +333,7 @@ impl Node for Lane {
                 self.cx.routes.lossy_paths.hear(now, shard.server, losses);
             }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
+            (Endpoint::Manager(id), Message::Ping { .. }) => self.handle_managers_ping(id),
             (Endpoint::Manager(id), Message::FromManager(message)) => {
                 self.handle_manager(id, message)
             }

@@ -14,6 +14,7 @@ use holdfast_wire::lateness::{Stage, THRESHOLDS};
 use crate::mirror::Evidence;
 
 pub const ROUNDS: usize = 12;
+const PAST: usize = ROUNDS - 1;
 /// A suspect must be late this many times as often as its peers,
 const FACTOR: f64 = 4.0;
 /// and late by some span this many times as often as its peers take even half that long. Otherwise
@@ -50,14 +51,15 @@ pub struct Counts {
     late: [u64; THRESHOLDS.len()],
 }
 
-/// A large fleet has over ten thousand, so a round touches only the total and one place in the ring.
+/// A large fleet has over ten thousand, so a note touches only the present round, and a round's end one more.
 #[derive(Clone, Default)]
 #[repr(C)]
 pub struct Series {
-    /// The present round's place. Earlier ones follow it.
-    newest: usize,
-    total: Counts,
-    ring: [Counts; ROUNDS],
+    present: Counts,
+    /// The last round's place in the ring. Earlier ones follow it.
+    last: usize,
+    of_the_past: Counts,
+    past: [Counts; PAST],
 }
 
 /// Which of its peers a suspect is compared with.
@@ -144,28 +146,28 @@ impl Series {
     pub fn note(&mut self, operations: u32, blocks: u32, stage: Stage) {
         let (operations, blocks) = (operations.into(), blocks.into());
         let (took, late) = (stage.took.map(u64::from), stage.late.map(u64::from));
-        let counts = Counts { operations, blocks, took, late };
-        self.ring[self.newest].add(&counts);
-        self.total.add(&counts);
+        self.present.add(&Counts { operations, blocks, took, late });
     }
 
     /// The newest first.
     fn rounds(&self) -> impl Iterator<Item = &Counts> {
-        self.ring[self.newest..].iter().chain(&self.ring[..self.newest])
+        [&self.present].into_iter().chain(&self.past[self.last..]).chain(&self.past[..self.last])
     }
 
     pub fn add(&mut self, other: &Self) {
-        for (age, round) in other.rounds().enumerate() {
-            self.ring[(self.newest + age) % ROUNDS].add(round);
+        self.present.add(&other.present);
+        self.of_the_past.add(&other.of_the_past);
+        for (age, round) in other.rounds().skip(1).enumerate() {
+            self.past[(self.last + age) % PAST].add(round);
         }
-        self.total.add(&other.total);
     }
 
     /// Says whether any evidence is left.
     pub fn begin_round(&mut self) -> bool {
-        self.newest = (self.newest + ROUNDS - 1) % ROUNDS;
-        self.total = self.total.without(&std::mem::take(&mut self.ring[self.newest]));
-        !self.total.is_empty()
+        self.last = (self.last + PAST - 1) % PAST;
+        self.of_the_past = self.total().without(&self.past[self.last]);
+        self.past[self.last] = std::mem::take(&mut self.present);
+        !self.of_the_past.is_empty()
     }
 
     /// Whether it covers enough rounds to convict on.
@@ -174,12 +176,13 @@ impl Series {
     }
 
     pub fn total(&self) -> Counts {
-        self.total
+        [self.present, self.of_the_past].into_iter().sum()
     }
 
     /// Whether it would stand out among faultless peers. Nearly all are spared a comparison by this.
     pub fn is_often_late(&self) -> bool {
-        let mut levels = (0..THRESHOLDS.len()).filter(|&level| self.total.late[level] > 0);
+        let total = self.total();
+        let mut levels = (0..THRESHOLDS.len()).filter(|&level| total.late[level] > 0);
         levels.any(|level| self.bad_rounds(ROUNDS, level, 0.0) >= DOUBTFUL_ROUNDS)
     }
 

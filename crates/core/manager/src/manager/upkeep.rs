@@ -390,15 +390,18 @@ fn awaits_a_drive(view: View) -> bool {
     view.reported_bays().any(|it| it.state == DriveState::Starting) || view.drives().any(is_awaited)
 }
 
-/// Whether it serves, and is neither short of a copy nor about to be.
 fn can_wait(view: View, group: &GroupRecord) -> bool {
+    view.is_serving(group) && lacks_nothing(view, group)
+}
+
+/// Whether it is neither short of a copy nor about to be.
+pub(super) fn lacks_nothing(view: View, group: &GroupRecord) -> bool {
     let is_well = |drive| {
         view.is_up(drive)
             && view.headroom(drive) == Headroom::Enough
             && matches!(view.map.duty(drive), Duty::InService | Duty::Limping)
     };
-    view.is_serving(group)
-        && group.awaited().count() >= COPIES
+    group.awaited().count() >= COPIES
         && group.awaited().chain(group.members.iter().map(|it| it.drive)).all(is_well)
 }
 

@@ -24,6 +24,8 @@ use crate::etcd::{Change, Entry, Revision};
 #[derive(Clone, Default)]
 pub struct News {
     pub routes: BTreeSet<(DriveId, GroupId)>,
+    /// The groups whose routes have changed, or that have been given something to do.
+    pub stirred: BTreeSet<GroupId>,
     pub lanes: BTreeSet<LaneId>,
     /// Layer tasks that have just been set.
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
@@ -35,6 +37,8 @@ pub struct News {
     pub notices: bool,
     pub groups_changed: usize,
     pub elective_changes: usize,
+    /// Members that some group has stopped counting, although no manager had excused them.
+    pub dropped: BTreeSet<DriveId>,
     /// Those that have taken effect, or have been replaced, with their versions.
     pub intents_ended: Vec<(Subject, Revision)>,
     pub losses_accepted: Vec<GroupId>,
@@ -225,6 +229,7 @@ impl Mirror {
             Record::Gateway(gateway) => self.insert_gateway(gateway),
             Record::Volume(volume) => self.insert_volume(*volume, revision),
             Record::Purge(id, purge) => {
+                self.news.stirred.extend(&purge.groups);
                 self.purges_by_group.extend(purge.groups.iter().map(|&group| (group, id)));
                 self.readers_by_snapshot.extend(purge.parents.iter().map(|&parent| (parent, id)));
                 self.purges.insert(id, purge);
@@ -302,6 +307,10 @@ impl Mirror {
             self.provisions.enter(id, *group.pool);
         }
         self.news.elective_changes += usize::from(old.is_some_and(|it| is_elective(it, &group)));
+        let is_dropped = |it: &DriveId| {
+            group.member(*it).is_some() && !group.counts(*it) && !group.excused.contains(it)
+        };
+        self.news.dropped.extend(old.into_iter().flat_map(GroupRecord::counted).filter(is_dropped));
         let members = old.iter().flat_map(|old| &old.members).chain(&group.members);
         self.news.routes.extend(members.map(|member| (member.drive, id)));
         // A standby that stays idle is in no hurry: its next report gets it the route, and so does any
@@ -347,7 +356,10 @@ impl Mirror {
         self.with_leftovers.extend((volume.history.leftovers != Leftovers::None).then_some(id));
         self.deposed_by_gateway.extend(volume.deposed_gateways());
         let owing = volume.history.pending_tasks().flat_map(|pending_task| &pending_task.groups);
-        self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
+        for &group in owing {
+            self.layer_tasks_by_group.insert((group, id));
+            self.news.stirred.insert(group);
+        }
         self.readers_by_snapshot.extend(volume.history.parent_ids().map(|parent| (parent, id)));
         self.trash.extend(volume.trash_ids());
         self.errands.extend(volume.errand.as_ref().map(|_| id));

@@ -54,6 +54,7 @@ impl Mirror {
     }
 
     pub(super) fn summarise(&mut self, id: GroupId) {
+        self.news.stirred.insert(id);
         let group = &self.groups[&id];
         // Its drives are fixed within an edition and their `moves` only rise, so the sum does too.
         let drives = group.drives().filter_map(|drive| self.drives.get(&drive));

@@ -17,7 +17,7 @@ pub struct Table<K, V> {
     reads: Cell<u64>,
 }
 
-impl<K, V> Default for Table<K, V> {
+impl<K: Clone, V> Default for Table<K, V> {
     fn default() -> Self {
         Self { keys: Lent::default(), records: LentMap::default(), reads: Cell::new(0) }
     }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: it sends what real servers and gateways would each second, as bytes. It has no sockets or TLS.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use holdfast_block::{Epoch, LayerId};
@@ -10,7 +10,7 @@ use holdfast_manager::api::{Attach, Request, Response, VolumeInfo};
 use holdfast_map::{AttachmentId, Endpoint, LaneId, Move, Proposal, RackId};
 use holdfast_wire::control::{
     CopyState, FromManager, GatewayInfo, LaneReport, Report, Sequel, ToManager, VolumeReport,
-    VolumeState,
+    VolumeState, pause_between_whole_reports,
 };
 use holdfast_wire::lateness::{Lateness, LatenessReport};
 use holdfast_wire::usage::{GroupUsage, LayerUsage};
@@ -27,6 +27,7 @@ pub struct BusyFleet {
     lanes: Vec<Lane>,
     /// For each group.
     layers: Vec<Vec<LayerUsage>>,
+    last_reports: BTreeMap<usize, Report>,
     ticks: usize,
 }
 
@@ -90,7 +91,7 @@ impl BusyFleet {
             }
         }
         world.script.nobody_reports = true;
-        let mut fleet = Self { world, lanes, layers, ticks: 0 };
+        let mut fleet = Self { world, lanes, layers, last_reports: BTreeMap::new(), ticks: 0 };
         fleet.run(TICKS_A_SECOND * 2);
         fleet
     }
@@ -113,12 +114,21 @@ impl BusyFleet {
                         self.world.servers[index].report(&working, &self.world.script),
                     );
                 }
-                let report = self.lanes[index].report.clone();
+                let is_whole = self.is_due_whole(index);
+                let report = &self.lanes[index].report;
+                let sequel = Sequel { number: 0, follows: (!is_whole).then_some(0) }.into();
+                let mut report = LaneReport { sequel, ..report.clone() };
+                report.volumes.retain(|_| is_whole);
                 self.tell(Endpoint::Lane(self.lanes[index].id), ToManager::LaneReport(report));
             }
             self.world.tick();
             self.take_grants();
         }
+    }
+
+    fn is_due_whole(&self, index: usize) -> bool {
+        let pause = pause_between_whole_reports(self.layers.len() as u32).as_secs() as usize + 1;
+        self.ticks <= TICKS_A_SECOND || (self.ticks / TICKS_A_SECOND + index).is_multiple_of(pause)
     }
 
     fn take_grants(&mut self) {
@@ -152,7 +162,12 @@ impl BusyFleet {
         }
         let usual = Lateness { operations: 500, blocks: 500, ..Lateness::default() };
         lateness.drives.extend(timed.into_iter().map(|it| (it, usual)));
-        let from = Endpoint::Shard(server.id);
+        let (from, is_whole) = (Endpoint::Shard(server.id), self.is_due_whole(index));
+        let last = self.last_reports.insert(index, report.clone()).filter(|_| !is_whole);
+        if let Some(mut changes) = last.and_then(|it| report.changes_since(&it)) {
+            changes.drives.iter_mut().zip(report.drives).for_each(|(it, all)| it.marks = all.marks);
+            (report, usages) = (changes, Vec::new());
+        }
         for message in
             [ToManager::Report(report), ToManager::Lateness(lateness), ToManager::Usage(usages)]
         {

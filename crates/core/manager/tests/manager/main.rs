@@ -50,6 +50,7 @@ mod spellings;
 mod splits;
 mod standbys;
 mod status;
+mod suggestions;
 mod tenures;
 mod tiny_groups;
 mod trash;

@@ -99,6 +99,7 @@ pub struct Script {
     pub uncounted_say: Option<CopyState>,
     /// Servers only save catalog entries.
     pub nobody_reports: bool,
+    pub nobody_proposes: bool,
     /// Standbys report their routes, and so are not sent them again and again.
     pub standbys_report: bool,
     /// Every copy lacks a block, and has yet to ask these drives for it.
@@ -361,6 +362,7 @@ impl Server {
             led.filter(|it| self.awaits_endorsement(it)).map(|it| ToManager::AskToEndorse(it.id)),
         );
         let counted = self.routes.values().filter(|route| route.record.counted().any(is_ours));
+        let counted = counted.filter(|_| !script.nobody_proposes);
         let proposals = counted.filter_map(|route| proposal(&route.record, working, script));
         let ours = |proposal: &Proposal| self.working().any(|drive| drive == proposal.primary);
         requests.push(proposing(proposals.filter(ours).collect()));

@@ -3,6 +3,7 @@
 use holdfast_manager::api::{Attach, Request, Response, VolumeState};
 use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::control::{self, CopyState, LaneReport, Sequel, ToManager};
+use holdfast_wire::{Message, Node};
 
 use crate::server::proposing;
 use crate::volumes::{lane, start, volume_report};
@@ -149,6 +150,40 @@ fn a_failover_and_a_command_go_on_while_a_look_is_under_way() {
     assert!(world.answer_if_given(call).is_none());
     world.managers[0].holds_looks = false;
     assert!(matches!(world.answer(call), Ok(Response::Status(_))));
+}
+
+#[test]
+fn only_copies_that_have_changed_are_checked_however_many_there_are() {
+    for servers in [12, 60] {
+        let mut world = World::healthy(6, servers, 4);
+        world.script.standbys_report = true;
+        world.run(30);
+        let mut checked = |act: &dyn Fn(&mut World)| {
+            let before = world.managers[0].core.copies_checked();
+            act(&mut world);
+            world.run(3);
+            world.managers[0].core.copies_checked() - before
+        };
+        assert_eq!(checked(&|_| {}), 0);
+        let after_a_drop = checked(&|world| propose_a_drop(world, 0));
+        assert!((5..=30).contains(&after_a_drop), "{after_a_drop} among {servers} servers");
+    }
+}
+
+#[test]
+fn a_manager_that_has_missed_a_report_asks_for_a_whole_one() {
+    let mut world = world_with(1, 1);
+    let working = world.servers.iter().flat_map(|it| it.working()).collect();
+    let sequel = Sequel { number: 9, follows: Some(8) }.into();
+    let report = control::Report { sequel, ..world.servers[0].report(&working, &world.script) };
+    for (from, message) in [
+        (Endpoint::Shard(world.servers[0].id), ToManager::Report(report)),
+        (Endpoint::Lane(lane("a")), ToManager::LaneReport(LaneReport { sequel, ..<_>::default() })),
+    ] {
+        world.tell(0, from, message);
+        let mut sent = std::iter::from_fn(|| world.managers[0].core.poll_message());
+        assert!(sent.any(|it| it.to == from && matches!(it.message, Message::Ping { .. })));
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use holdfast_manager::api::{self, NewVolume, Request, Response, Status, VolumeIn
 use holdfast_manager::etcd::{self, Event, Revision};
 use holdfast_manager::{Config, Look, Manager};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ManagerId, PermitKey};
-use holdfast_wire::control::{FromManager, ToManager};
+use holdfast_wire::control::{DriveReport, FromManager, Report, ToManager};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::{Message, Node};
 
@@ -57,6 +57,8 @@ pub struct ManagerNode {
     pub holds_looks: bool,
     /// By the looks that have been handed back.
     pub records_read_aside: u64,
+    /// From each server. It is told only changes from then on, so every test shows that it passes nothing over.
+    last_reports: BTreeMap<Endpoint, Report>,
     has_read_its_file: bool,
 }
 
@@ -112,12 +114,28 @@ impl ManagerNode {
             look: None,
             holds_looks: false,
             records_read_aside: 0,
+            last_reports: BTreeMap::new(),
             has_read_its_file: false,
         }
     }
 
     fn hear(&mut self, now: Time, from: Endpoint, message: Message) {
         self.timed(|it| it.handle_message(now, from, message));
+    }
+
+    fn hear_report(&mut self, now: Time, from: Endpoint, mut report: Report) {
+        report.drives.iter_mut().for_each(|it| it.copies.sort_by_key(|it| it.group));
+        let sizes = |it: &Report| {
+            let copies = it.drives.iter().flat_map(|it: &DriveReport| &it.copies);
+            Vec::from_iter(copies.map(|it| (it.head, it.blocks)))
+        };
+        let last = self.last_reports.insert(from, report.clone());
+        let last = last.filter(|it| sizes(it) == sizes(&report));
+        if let Some(mut changes) = last.and_then(|it| report.changes_since(&it)) {
+            changes.drives.iter_mut().zip(report.drives).for_each(|(it, all)| it.marks = all.marks);
+            report = changes;
+        }
+        self.hear(now, from, Message::ToManager(ToManager::Report(report)));
     }
 
     fn take_turn(&mut self, now: Time) {
@@ -245,15 +263,18 @@ impl World {
                 continue;
             }
             let from = Endpoint::Shard(server.id);
-            let report = ToManager::Report(server.report(working, &self.script));
+            let report = server.report(working, &self.script);
             let (requests, nodes) = (server.requests(working, &self.script), self.managers.len());
             for (number, node) in self.managers.iter_mut().enumerate() {
                 let is_its_turn = (phase / 50 + index) % nodes == number;
                 let asked = (requests.iter())
                     .filter(|it| is_its_turn || matches!(it, ToManager::AskToEndorse(_)));
                 let is_heard = !node.deaf_to.contains(&index);
-                for message in asked.chain([&report]).filter(|_| is_heard) {
+                for message in asked.filter(|_| is_heard) {
                     node.hear(self.now, from, Message::ToManager(message.clone()));
+                }
+                if is_heard {
+                    node.hear_report(self.now, from, report.clone());
                 }
             }
         }
@@ -297,6 +318,7 @@ impl World {
                     }
                 }
                 (from, Some(_), Message::Ping { sent }) => {
+                    node.last_reports.remove(&from);
                     node.hear(self.now, from, Message::Pong { sent });
                 }
                 _ => {}
@@ -335,6 +357,9 @@ impl World {
     }
 
     pub fn tell(&mut self, manager: usize, from: Endpoint, message: ToManager) {
+        if matches!(message, ToManager::Report(_)) {
+            self.managers[manager].last_reports.remove(&from);
+        }
         self.managers[manager].hear(self.now, from, Message::ToManager(message));
     }
 

@@ -28,11 +28,12 @@ impl UsageReports {
         store: impl Fn(DriveId) -> Option<&'a Store>,
     ) -> Vec<GroupUsage> {
         let (told, mut due) = (std::mem::take(&mut self.0), Vec::new());
+        let after_a_change = AFTER_A_CHANGE.max(report.pause());
         for drive in &report.drives {
             for copy in drive.copies.iter().filter(|it| it.state == CopyState::Serving) {
                 let last = told.get(&copy.group).copied();
                 self.0.extend(last.map(|it| (copy.group, it)));
-                let pause = |blocks| if blocks == copy.blocks { UNCHANGED } else { AFTER_A_CHANGE };
+                let pause = |blocks| if blocks == copy.blocks { UNCHANGED } else { after_a_change };
                 if last.is_none_or(|(at, blocks)| now - at >= pause(blocks)) {
                     due.push((last, copy.group, copy.blocks, drive.drive));
                 }

@@ -216,6 +216,10 @@ impl Journal {
         self.unhurried.next_turn()
     }
 
+    pub fn await_unhurried(&mut self) {
+        self.unhurried.is_awaited |= !self.records.is_empty();
+    }
+
     pub fn write_unhurried(&mut self, now: Time, io: &mut Io) {
         self.unhurried.take_turn(now);
         self.close_batch(io, false);

@@ -124,9 +124,12 @@ impl Cluster {
             groups_per_drive: 2,
             ..Default::default()
         };
+        let mut manager = Manager::new(now, manager, permits.clone(), 1);
+        // Without a council it has no vote, and could endorse no failover.
+        manager.expect_managers(0, [(0, "manager".to_owned())].into_iter());
         Self {
             shards: (1..=3).map(shard).collect(),
-            manager: Manager::new(now, manager, permits.clone(), 1),
+            manager,
             lane: start_lane(now, &key, gateway_info(HONEST), 1),
             outside: VecDeque::new(),
             tamper: Box::new(|_, outgoing| Some(outgoing)),

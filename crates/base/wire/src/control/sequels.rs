@@ -95,10 +95,18 @@ impl CopyReport {
         self.state == CopyState::Serving
     }
 
-    /// Further writes of the same epoch are no news.
+    /// Its size, in steps of 2 or 3%.
+    fn rough_size(&self) -> u64 {
+        let blocks = self.blocks.saturating_add(1024);
+        let ignored = blocks.ilog2() - 5;
+        blocks >> ignored << ignored
+    }
+
+    /// Further writes of the same epoch are no news, unless they change its size enough to mislead the balancer.
     fn is_news_after(&self, old: &Self) -> bool {
+        let is_alike = (self.head.epoch, self.rough_size()) == (old.head.epoch, old.rough_size());
         match self.state {
-            CopyState::Serving | CopyState::Following if self.head.epoch == old.head.epoch => {
+            CopyState::Serving | CopyState::Following if is_alike => {
                 Self { head: old.head, blocks: old.blocks, ..self.clone() } != *old
             }
             _ => self != old,
@@ -163,5 +171,10 @@ mod tests {
             (&whole.drives[0].copies[2..], &<_>::default())
         );
         assert_eq!(report(2, &states[..2], 5).changes_since(&last), None);
+        let told = |it| report(2, &states, it).changes_since(&report(1, &states, 1 << 20));
+        assert_eq!(
+            [1_050_000, 1_090_000].map(|it| told(it).unwrap().drives[0].copies.len()),
+            [1, 3]
+        );
     }
 }

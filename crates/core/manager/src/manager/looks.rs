@@ -12,6 +12,7 @@ use holdfast_block::Time;
 use holdfast_map::{GroupRecord, MapVersion, PoolId};
 
 use super::Manager;
+use super::constituency::Constituency;
 use super::statuses::Circumstances;
 use crate::Config;
 use crate::api::{CallId, ProjectInfo, Rebuild, Response, Status, VolumeUse};
@@ -33,6 +34,7 @@ pub struct Looks {
     survey: Question<PoolId, Survey>,
     /// Given the electorate's age: whether it, or the list of drives that are given up, should change.
     election: Question<Duration, bool>,
+    constituency: Constituency,
     is_under_way: bool,
     wake_at: Option<Time>,
 }
@@ -148,8 +150,11 @@ impl Looks {
     }
 
     /// Ask until it is given.
-    pub fn is_election_due(&mut self, age: Duration) -> Option<bool> {
-        self.election.ask(age)
+    pub fn is_election_due(&mut self, view: View, age: Duration) -> Option<bool> {
+        if matches!(self.election, Question::Unasked) && self.constituency.is_settled(view) {
+            return Some(false);
+        }
+        self.election.ask(age).inspect(|&is_due| self.constituency.note_look(view.now, is_due))
     }
 
     pub fn wake_at(&self) -> Option<Time> {

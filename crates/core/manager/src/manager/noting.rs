@@ -129,7 +129,7 @@ impl Manager {
         let pause = if self.is_asking_again() { ASK_AGAIN_AFTER } else { self.count_period() * 2 };
         match self.map.drives.len() <= MOST_ASKED_AT_FIRST || self.is_asking_again() {
             true => self.noting.asked_at + pause,
-            false => self.noting.rounds.next_at(),
+            false => self.noting.rounds.next_at(self.entropy),
         }
     }
 

@@ -16,12 +16,12 @@ use crate::etcd::Revision;
 use crate::mirror::shuffle;
 
 /// The rest of that is for servers that are slow, and for racks of uneven weight.
-const PERCENT_ASKED: usize = 58;
-const PERIOD: Duration = Duration::from_millis(64);
+const PERCENT_ASKED: usize = 55;
+const PERIOD: Duration = Duration::from_millis(56);
 /// So that a lone command waits for neither of its two.
-const SAVED_FOR: Duration = Duration::from_millis(128);
-/// A manager whose round it was not lets that one go first again, or they would ask at the same moment.
-const DEFERENCE: Duration = Duration::from_millis(10);
+const SAVED_FOR: Duration = Duration::from_millis(112);
+/// Of managers that ask at the same moment, one soon hears another's answers first. It then lets that one go first.
+const JITTER: Duration = Duration::from_millis(10);
 /// The others' rounds may not be reaching a quorum.
 const LONGEST_PAUSE: Duration = Duration::from_millis(180);
 
@@ -37,30 +37,27 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    pub fn next_at(&self) -> Time {
+    /// `entropy` is the manager's own.
+    pub fn next_at(&self, entropy: u64) -> Time {
         let turn = Time(self.full_at.0.saturating_sub(SAVED_FOR.as_nanos() as u64));
-        let turn = if self.own < self.last { turn + DEFERENCE } else { turn };
-        turn.min(self.own.max(self.completed) + LONGEST_PAUSE)
+        let jitter = Duration::from_nanos(shuffle(turn.0, entropy) % JITTER.as_nanos() as u64);
+        (turn + jitter).min(self.own.max(self.completed) + LONGEST_PAUSE)
     }
 
     pub fn begin(&mut self, now: Time) {
-        self.take_turn(now);
-        self.own = now;
+        self.full_at = self.full_at.clamp(now, now + SAVED_FOR) + PERIOD;
+        (self.last, self.own) = (now, now);
     }
 
     /// Drives answer all managers. So long after the last round, an answer is to another's.
     pub fn hear_answer(&mut self, now: Time) {
         if now - self.last > PERIOD * 3 / 4 {
-            self.take_turn(now);
+            (self.last, self.full_at) = (now, now + SAVED_FOR + PERIOD + JITTER);
         }
     }
 
     pub fn complete(&mut self, now: Time) {
         self.completed = now;
-    }
-
-    fn take_turn(&mut self, now: Time) {
-        (self.full_at, self.last) = (self.full_at.clamp(now, now + SAVED_FOR) + PERIOD, now);
     }
 }
 
@@ -95,9 +92,9 @@ mod tests {
                 managers.iter_mut().for_each(|it| it.hear_answer(now));
                 managers.iter_mut().for_each(|it| it.complete(now));
             }
-            // Each has its first call a little later than the one before.
-            let busy = managers.iter_mut().take(1 + now.0 as usize / 500_000_000);
-            for manager in busy.filter(|it| it.next_at() <= now) {
+            let busy = managers.iter_mut();
+            for (_, manager) in (0..).zip(busy).filter(|(entropy, it)| it.next_at(*entropy) <= now)
+            {
                 manager.begin(now);
                 rounds += 1;
                 answers_at.push(now + Duration::from_millis(3));
@@ -110,6 +107,6 @@ mod tests {
             }
         }
         let most = asked.into_iter().max().unwrap();
-        assert!(rounds > 150 && most <= 110, "{rounds} rounds, and {most} of one server");
+        assert!(rounds > 170 && most <= 115, "{rounds} rounds, and {most} of one server");
     }
 }

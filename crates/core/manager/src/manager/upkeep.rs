@@ -186,7 +186,8 @@ impl Manager {
         if now >= self.upkeep.election_at
             && !self.map.groups.is_empty()
             && let age = self.electorates_age(now)
-            && let Some(is_due) = self.looks.is_election_due(age)
+            && let Some(is_due) =
+                self.looks.is_election_due(View::new(now, &self.map, &self.fleet), age)
         {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
             batch.extend(self.plan_council(now));

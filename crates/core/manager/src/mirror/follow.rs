@@ -363,6 +363,7 @@ impl Mirror {
         self.readers_by_snapshot.extend(volume.history.parent_ids().map(|parent| (parent, id)));
         self.trash.extend(volume.trash_ids());
         self.errands.extend(volume.errand.as_ref().map(|_| id));
+        self.with_jobs.extend(volume.may_have_a_job().then_some(id));
         self.accounts.enter(&volume);
         self.volumes_by_birth.extend(volume.births().map(|it| (it, id)));
         self.volumes.insert(id, volume);
@@ -375,6 +376,7 @@ impl Mirror {
         }
         self.page_names.remove(&id);
         self.errands.remove(&id);
+        self.with_jobs.remove(&id);
         self.accounts.strike(&volume);
         volume.births().into_iter().for_each(|it| _ = self.volumes_by_birth.remove(&(it, id)));
         volume.trash_ids().for_each(|it| _ = self.trash.remove(&it));

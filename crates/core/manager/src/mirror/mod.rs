@@ -95,6 +95,8 @@ pub struct Mirror {
     pub trash: BTreeSet<TrashId>,
     /// The volumes that have one.
     pub errands: BTreeSet<VolumeId>,
+    /// Those, and all others that may have a job.
+    pub with_jobs: BTreeSet<VolumeId>,
     /// The clones that have, or may have, copies from a flattening that was called off.
     pub with_leftovers: BTreeSet<VolumeId>,
     pub purges: BTreeMap<VolumeId, PurgeRecord>,

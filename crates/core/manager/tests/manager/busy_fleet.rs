@@ -150,7 +150,7 @@ impl BusyFleet {
             for copy in bay.copies.iter_mut().filter(|it| it.state != CopyState::StandingBy) {
                 let record = &server.routes[&copy.group].record;
                 (copy.head, copy.blocks) =
-                    (Epoch { config: record.config, round: 1 }.at(writes), writes);
+                    (Epoch { config: record.config, round: 1 }.at(writes), 10_000 + writes / 100);
                 if copy.state == CopyState::Serving {
                     bay.marks.raise(record, copy.head);
                     timed.extend(record.counted());

@@ -66,6 +66,20 @@ fn an_attach_reads_as_much_however_many_volumes_its_gateway_has() {
 }
 
 #[test]
+fn a_list_of_jobs_reads_as_much_however_many_volumes_there_are() {
+    let [few, many] = [10, 1000].map(|volumes| {
+        let mut world = world_with(volumes, 0);
+        let list = Request::Job(holdfast_manager::api::JobRequest::List(Default::default()));
+        let busy = records_read(&mut world, |world| {
+            (0..100).for_each(|_| _ = world.ask(0, list.clone()));
+            world.run(4);
+        });
+        busy.saturating_sub(records_read(&mut world, |world| world.run(4))) / 100
+    });
+    assert!(few > 0 && many <= few * 2, "{few} records, and then {many}");
+}
+
+#[test]
 fn a_report_reads_as_much_however_many_servers_there_are() {
     let [few, many] = [12, 60].map(|servers| {
         let mut world = World::healthy(6, servers, 4);

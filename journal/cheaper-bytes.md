@@ -16,6 +16,26 @@ A server's profile is flat, and two thirds of it is our own code. Copying is the
 A lone commit now makes 8 sends, 9 drive writes and 45 allocations in the gateway and three servers, and an empty flush with a check 7, none and 12.
 The kernel counts them for `commits_and_empty_flushes_keep_to_their_messages_drive_writes_and_allocations`, the allocations by probes on the allocator's entries.
 
+## Profile-guided optimisation
+
+`scripts/build-dist` compiles, runs `scripts/train`, and compiles again. These are on the quiet machine and with the loads of [the couriers' series](couriers.md#measured), with two shards and without link-time optimisation.
+The training uses smaller loads of the same kinds. There were three plain clusters and two trained ones, since one run reached its time limit.
+
+| | Plain | Trained |
+|---|--:|--:|
+| Harrowgate's load: busy cores | 7.0 to 8.4 | 5.8 to 6.6 |
+| p50, µs | 477 to 575 | 423 to 483 |
+| p99 | 1,711 to 3,231 | 1,567 to 1,791, and once 11,711 |
+| A lone commit over vhost-user, µs | 115 to 147 | 93 to 99 |
+
+**It is not yet the package's default.** With link-time optimisation the build had not ended after twelve minutes, so that form is untried. Managers are trained only on a small cluster, so their work for a large one may be compiled
+for size. We have not explained the one p99 of 11.7 ms. `scripts/package --trained` uses it.
+
+## Have reads fallen since release 2?
+
+One volume's 4 KiB reads had seemed to fall from 326,000 to 181,000 a second. **We could not confirm it.** On one quiet machine, release 2 made 165,000 over vhost-user and 140,000 over NBD, in one run.
+`529e93bd` made 134,000 to 160,000, and 142,000 to 152,000, in three. We did not find where the higher figure came from.
+
 ## Not built
 
 - **Encryption in place.** rustls 0.23's unbuffered interface [still copies each record](runtime-of-a-commit.md#tried-and-not-kept), and we write no record layer.

@@ -31,10 +31,10 @@ once for 1.5 s. Couriers were switched on and off in one cluster. The commit "Tr
 | Shards; lanes | Couriers | Commit p50, µs | p99 | Busy cores | With polling | 1,000 reads a second: one volume; eight | 1,000 writes: one; sixteen | 1 MiB writes, MiB/s |
 |---|---|--:|--:|--:|--:|--:|--:|--:|
 | 4; 4, as before | No | 699, 615 | 2,687, 1,951 | 9.0 | 16 | 101; 270 | 81; 111 | 701 |
-| 4; 4 | From 70% | 477, 503 | 1,663, 1,671 | 9.5 | 22 | 91; 299 | 91; 166 | 722 |
+| **4; 4** | **From 70%** | 477, 503 | 1,663, 1,671 | 9.5 | 22 | 91; 299 | 91; 166 | 722 |
 | 4; 4 | From 20% | 539, 587 | 3,375, 3,391 | 9.8 | 24 | | | |
 | 2; 4 | No | 815, 939 | 4,383, 4,959 | 7.2 | 10 | 98; 313 | 75; 117 | 673 |
-| **2; 4** | **From 70%** | 455, 519 | 1,495, 1,687 | 8.0 | 20 | 127; 382 | 119; 165 | 689 |
+| 2; 4 | From 70% | 455, 519 | 1,495, 1,687 | 8.0 | 20 | 127; 382 | 119; 165 | 689 |
 | 2; 2 | No | 1,279, 1,255 | 5,119, 5,631 | 6.2 | 8 | 97; 189 | 77; 53 | 600 |
 | 2; 2 | From 50% | 567, 631 | 3,359, 2,255 | 7.5 | 16 | 127; 226 | 108; 170 | 617 |
 | 1; 2 | No | 1,751, 1,471 | 9,151, 6,431 | 4.4 | 5 | 134; 184 | 69; 52 | 430 |
@@ -44,8 +44,33 @@ once for 1.5 s. Couriers were switched on and off in one cluster. The commit "Tr
 
 The floods with couriers always ran just after those without, on drives that those had changed.
 
-**We chose two shards for twelve drives, the lanes as they were, and couriers.** That has the best waits and floods, with a quarter of the connections between servers.
+Two shards with couriers looked best, and would need a quarter of the connections between servers. So we timed that against `529e93bd`, in three alternating pairs of fresh clusters.
+These are medians, with the worst. Harrowgate's load ran twice for 4 s in each cluster, and `holdfast-roofline` drove one volume for 1.2 s.
+
+| | The floor | Before | Two shards, with couriers |
+|---|--:|--:|--:|
+| Harrowgate's load: p50, µs | 244 (253) | 547 (571) | 499 (575) |
+| p99 | 493 (515) | 1,771 (1,927) | 1,999 (3,231) |
+| Busy cores | 4.4 (4.5) | 8.4 (8.6) | 8.0 (8.4) |
+| One volume's reads, 1,000 a second: vhost-user; NBD | | 154 (134); 147 (142) | 204 (155); 196 (162) |
+| Its 4 KiB writes, 1,000 a second | | 102 (86) | 129 (119) |
+| Its 1 MiB writes a second | | 790 (762) | **650 (574)** |
+| Twenty volumes at a time write 4.7 GiB at random, s | | 11.7 (11.8) | **13.0 (13.5)** |
+| A server catches up on 960 MiB, s | | 2.3 (5.2) | 3.1 (5.6) |
+
+Streams and floods were slower, and p99 no better. **So a server keeps its four shards, and gains couriers.**
 
 ## What we got wrong
 
 **Few loops do not save CPU for nothing.** They save it by batching, and batches form only because requests wait. The table has no row with both few busy cores and a short tail.
+
+**We took one cluster's two short runs for a verdict,** and made two shards the default, until the longer series showed what that cost.
+
+## What is left
+
+The aim was a p99 of 1.5 times the floor's on four busy cores, and both are far off. The floor itself keeps 4.4 cores busy here.
+
+- A courier takes no work from the store, and two thirds of a server's profile is our own code. Fewer shards need drives that run on threads of their own.
+- Couriers poll, so Harrowgate's load takes more cores than before, and not fewer. A process with `--poll 0s`, dedicated cores or under two cores for each loop gets none.
+- Two processes still have a connection for each pair of loops.
+- No test makes a real cluster lend its transports, since a crowded machine rightly refuses. `holdfast verify` passed twice beside a flood on the quiet one.

@@ -58,7 +58,7 @@ These are medians, with the worst. Harrowgate's load ran twice for 4 s in each c
 | Twenty volumes at a time write 4.7 GiB at random, s | | 11.7 (11.8) | **13.0 (13.5)** |
 | A server catches up on 960 MiB, s | | 2.3 (5.2) | 3.1 (5.6) |
 
-Streams and floods were slower, and p99 no better. **So a server keeps its four shards, and gains couriers.**
+Streams and floods were slower, and p99 no better. **So a server keeps its four shards, and gains couriers.** That pairing has only the one cluster of the first table behind it, and no alternating series.
 
 ## What we got wrong
 

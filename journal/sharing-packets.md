@@ -36,6 +36,26 @@ We took a half. Both ends' gaps count as time in a queue, so a larger part could
 
 **The price** is paid on a long path that also loses packets. A loss there costs about seventeen round trips, where it cost two or three. With 0.3% lost, commit p99 was 41 to 48 ms, against 25 without loss.
 
+## On 24 machines, and whether the gaps feed themselves
+
+At 2,000 commits a second for each server, with a round trip of about 2.7 ms, a machine sent 16,000 to 18,000 packets a second. Release 3 had sent 27,000, and the bare program sends 13,000. That build had other changes too.
+Every commit was carried, but p50 was 47 to 53 ms and p99 165 to 250, against the bare program's 5.5 and 20. Three shards left p50 at 53 ms, and without empty flushes it was 41.
+The most carried was 148,000 a second with one shard and 188,000 with three, against 235,000.
+
+So we asked whether the gaps themselves set that wait. The six servers ran again, on a quiet machine, with 3,000 commits a second and their empty flushes. Connections were made at a round trip of 1 ms, so any more looked like a queue.
+Each cell is commit p50 in ms, from one or two runs of 3 s.
+
+| | A round trip of 2.7 ms | Of 8 ms, which fewer packets do not shorten | 2.7 ms, and 30,000 packets a second |
+|---|--:|--:|--:|
+| None of the three rules | 17.5 | 39 | 2,310, and 47% carried |
+| Rules 1 and 2, and no gaps | 15.6, 16.6 | 36, 37 | 1,155, 1,417, and 60% carried |
+| Gaps of a quarter | 15.5, 15.9 | 40, 40 | 53, 55 |
+| **Of a half** | 15.4, 15.5 | **50, 51** | **35, 36** |
+| Of a half of what exceeds 10 ms | 15.4 | 37 | 88, and 83% carried |
+
+**They do not run away, but they add 40% to a delay that our packets did not cause,** such as that of a busy host. By that ratio they would explain about 15 ms of the 50. A quarter adds 10%, and is half as slow again when packets are the limit.
+We kept the half. Which is better on real machines has not been measured, and a rule that tests whether its gaps shorten the round trip could have both.
+
 ## Tried or weighed, and not kept
 
 | | |

@@ -30,12 +30,29 @@ We had guessed that large requests starve in the funnel's line. They do not. The
   Now only the funnel answers a delay that all share. A link always lets out one to four requests, and ignores answers that a later one overtook, or that lay unread while the lane was stopped.
 - **Five small requests a second were prompt for anybody.** For 133 volumes that was five times a lane's share, at a quarter of the price.
 - **Lanes measured their distance in the queue.** One that had first seen 20 ms allowed 70, and got five times the share of one that had seen 1. The funnel now allows nothing for distance.
-- **`verify` begins by reading holes.** They were cut into 64 pieces, sent one at a time, and each was followed by a rest as if it had been data. Holes now cause no rest, and the pieces after one are four times as large.
+- **Reads of holes were slow.** They were cut into 64 pieces, sent one at a time, and each was followed by a rest as if it had been data. Holes now cause no rest, and the pieces after one are four times as large.
 
 A server that goes dark in this overload serves again after 0.88 s, and not 1.02, since the common delay fell from about 70 ms to 57.
 
 **The starved machines did not show in the simulator.** With 3 of 24 at half speed and stopped for a third of the time, p99 was about 0.5 s with the old gates, the new ones, and none.
 Its guests drop what finds them full, which the real generator does not. So the changes to the links' gates are reasoned, and not measured there.
+
+## Real processes
+
+Twelve servers and gateways ran on one crowded machine, behind 375 Mbit/s, and were offered 25,000 commits a second. Each row is one run, and no guest read anything wrong. The 48 servers were not run.
+
+| | `verify` guests with no write | Proposals | Commits a second |
+|---|--:|--:|--:|
+| 10 s, before losses steered | 12 of 12 | 0 | 2,334 |
+| 10 s, with all the above | 12 of 12 | 153 | 2,115 |
+| 30 s, and a volume that has had no turn for 750 ms goes first | 0 of 12 | 430 | 2,946 |
+
+**We blamed the wrong thing twice:** first large requests, and then the scan, which a probe finished in under a second. Before it scans, `verify` zeroes its span with 16 writes, one after another.
+Even a fair share makes that 9 s, so a load of 10 s is too short. But the probe's writes waited 3 to 4 s each, where a fair turn comes every 0.6 s. We suspect the volumes with earned rates, and the simulator does not show it.
+The last row changed both the load's length and the line, so it does not say which helped.
+
+**The proposals are moves,** with their countings and handovers. No copy was dropped as silent or slow. They began about 30 s after the fleet was ready, once volumes were being placed by hypervisor.
+We suspect that balancing evens out the load's data, and that the managers see no overload, since the funnel keeps a round trip just under their 32 ms. Neither was traced.
 
 ## A long path
 
@@ -94,6 +111,9 @@ A roll call now asks 24 peers and those that are missing, where it asked all. We
 
 ## What is left
 
+- **Moves go on in an overload.** The managers should learn of one from the gateways' funnels, and begin no balancing meanwhile.
+- Seed 9 of the simulator's `congested` profile once had a wait of 101 ms, 5 s after its overload. Later builds pass, and it was not traced. A gate's longest rest is 100 ms.
+- A connection that rests for longer than TCP's shortened timer still begins slowly again under CUBIC. On long paths that timer is now longer, which hides it at 50 ms.
 - Resent writes, the opening of streams, and prods of late followers pass no gate. Catching up keeps its own rule. A rebuild beside an overload has not been run.
 - When a site returns, handshakes, searches and grants take most of the wire for seconds.
 - A path that is both long and very uneven is not taken for distance.

@@ -125,16 +125,13 @@ Each change by itself, for the databases at 2 ms. These are medians of three run
 
 Streams reach a store in writes of 64 blocks, and would now fit. So a batch with two of those is not copied.
 
-[The manual](../docs/performance.md) has the table for 2 ms on 16 cores. The same runs at 500 µs were all disturbed: the host kept the cores waiting for 50 to 80 s in each, against 5 s in the quiet run at 2 ms. These are their ranges.
+[The manual](../docs/performance.md) has the tables. A first set of runs at 500 µs is not in it: the host kept the cores waiting for 50 to 80 s in each, and one p99 was 82 ms.
 
-| In ms | A lone commit, p50 | Peak p99 | Databases' p99 |
-|---|--:|--:|--:|
-| The floor | | 6.0 to 30 | 2.9 to 16 |
-| Seals | 1.9 to 2.0 | 3.1 to 3.9 | 4.5 to 5.1 |
-| Shadows | 1.4 to 1.6 | 2.4 to 6.7 | 4.5 to 82 |
-| The same with FUA | 1.4 to 1.5 | 1.8 to 3.1 | 4.2 to 4.8 |
+At 500 µs the floor's own peak p99 is 1.3 ms, of a budget of 1.5. Shadows take 1.8. The databases' p50 falls by a quarter, but their p99 hardly moves, and FUA does not move it either. So that tail is not spent on flushes. It was not traced.
 
-A lone commit takes about 0.9 ms beyond its flushes in every row. At 20 commits a second each process has gone to sleep, which is the likely cause. The floor's lone commit took 6 to 7 ms there, which was not explained, so it is no yardstick.
+Drives with seals are no slower for any of this. `drive bench` on tmpfs made 153,000 to 171,000 writes a second at depth 64 before, and 164,000 to 174,000 after. At depth 1 it made 71,000 to 82,000, and 75,000 to 80,000. Those are three runs each, in turn.
+
+A lone commit takes about 0.9 ms beyond its flushes in every row: at 500 µs, 2.0 ms with seals and 1.4 with shadows. At 20 commits a second each process has gone to sleep, which is the likely cause. The floor's lone commit took 6 to 7 ms there, which was not explained, so it is no yardstick.
 Aged drives write about one block more for each than fresh ones, with seals or shadows. Compaction is 0.7 of that.
 
 Holding each barrier back for a moment, so that a log's next append catches it, was not tried. It would lock the drives in step only where every flush takes the same time, as simulated ones do and real ones do not.
@@ -147,6 +144,17 @@ A drive that finds garbage after a cut doubts its last write just as one with a 
 - **It makes `trust-survivor` keep a longer history whose last write is damaged.** No cut leaves a damaged write in a history, so that takes rot on a second drive too. The write's blocks then read as errors, although it may never have been saved.
   Going back instead would serve older data if it was saved, and the drives hold the same in both cases. So that stays. A rotten seal beside rot costs the same.
 
+How often does a group then wait for an operator? In the simulator a database keeps one group's drives flushing, at 2 ms and with barriers, and every server loses power (`how_often_a_busy_group_waits`, with these numbers of seeds).
+
+| Drives | Cuts | All return | One drive is dead | The same, and gateways keep their power |
+|---|---|--:|--:|--:|
+| Seals | Dirty | 0 of 500 | 0 of 500 | 0 of 500 |
+| Seals | Clean | 0 of 10 | 0 of 10 | 0 of 10 |
+| Shadows | Clean | 0 of 200 | 0 of 200 | 0 of 200 |
+| Shadows | Dirty | 0 of 150 | **32 of 150** | **26 of 150** |
+
+The operator did what `status` said, and no run lost a block or broke a promise. The earlier estimate was 20% with a dead drive and 0.15% without. Gateways help little, probably because a garbled frame names no writer. How dirty a simulated cut is remains a guess.
+
 ## The tests
 
 Torture runs shadows under both cuts and both sync methods, with switches of each, compaction, full drives and cuts in a recovery, and on drives that lie. Clean cuts leave no doubt, and dirty ones lose no reported write.
@@ -157,6 +165,6 @@ Three directed plots assumed that a last write's data can rot while its drive kn
 ## What is left
 
 1. No real drive has been pulled, or timed with overlapping FUA writes.
-2. The budgets at 500 µs are missed, and need a quiet machine to say by how much.
+2. The budgets at 500 µs are missed. What the databases' tail waits for there is unknown, and so is the floor's lone commit.
 3. A batch that outgrows its place costs all its commits a second flush. Its first part could have a shadow of its own.
 4. Changing the declaration stops a server. A reload could reopen one drive instead.

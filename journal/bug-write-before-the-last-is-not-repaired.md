@@ -1,6 +1,6 @@
 # A group stalled for good beside an intact copy, and `status` advised giving the write up
 
-Found by a separate model run, with the story `last-writes-and-their-proofs-rot`, in one of 35 cuts. A directed form then stalled in 3 runs of 3, on drives with seals. It takes a cut, harm to two drives, and a late third.
+Found by a separate model run, with the story `last-writes-and-their-proofs-rot`, in one of 37 cuts. A directed form then stalled in 3 runs of 3, on drives with seals. It takes a cut, harm to two drives, and a late third.
 
 **How it showed.** A write was saved, and a second followed just before the cut. One drive lost both without a trace. On another, the first write's data rotted. The group dropped the third drive and waited for it, rightly.
 But when that returned with the write intact, the group stayed stalled. `status` called the write damaged on every copy, and advised `trust-survivor`, which would have gone on from the drive that had lost it.

@@ -25,8 +25,13 @@ Those commands are now in `holdfast-lab`.
 - [Nobody is judged in an overload](judging-in-an-overload.md)
 - [Moving a volume while it is in use](moving-a-volume.md)
 - [Pools of drives](pools.md)
+- [Sharing a full network](sharing-a-full-network.md)
+- [Sharing packets](sharing-packets.md)
+- [More threads without more connections](couriers.md)
+- [Cheaper bytes](cheaper-bytes.md)
+- [One check for many volumes](one-check-for-many-volumes.md)
+- [One table of requests, and what a lane spends in an overload](one-table-of-requests.md)
 - [What only many machines can say about release 4](questions-for-release-4.md)
-- [Work that waits for five simulator tests](work-that-waits.md)
 - [Syncing beside a merge](syncing-beside-a-merge.md)
 - [A core for the commit path](the-commit-core.md)
 - [Two queues for the full test](two-queues-for-the-tests.md)
@@ -219,6 +224,7 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 A name that begins `known_bug_` is that of a test while its bug was open. A reproduction or an original script is what first showed the bug, and is not kept here: the entry names the test that has replaced it.
 
 - [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
+- [A group stalled for good beside an intact copy, and `status` advised giving the write up](bug-write-before-the-last-is-not-repaired.md)
 - [A group went on in both parts of a split cluster](bug-a-group-goes-on-in-both-parts-of-a-split.md)
 - [A survivor beyond a split answers reads](bug-a-survivor-beyond-a-split-answers-reads.md)
 - [An interrupted purge took later writes and snapshots](bug-abandoned-purge-takes-a-new-snapshot.md)

@@ -32,8 +32,8 @@ What then happens to the rotted write is [still open](bug-sealed-doubts-are-give
 
 Another model run tried the fix on real processes, in 36 runs with various damage and orders of return, six of them with a witness. Wherever an intact copy returned, the block read as saved.
 
-But when that copy returns, the group can go on waiting until it next reads the damage, for up to 14 s. No drive is missing then, so the stall is `NewestIsDamaged`, and `status` says that the write is damaged on every copy.
+But when that copy returned, the group could go on waiting until it next read the damage, for up to 14 s. No drive was missing then, so the stall was `NewestIsDamaged`, and `status` said that the write was damaged on every copy.
 By our reading, the attempt keeps what it had found damaged before the drive answered. Following that advice lost nothing in 13 runs, in one of which the third drive was killed again first.
-The remedy that we have not tried is to read again as soon as a missing drive answers.
+The group now [reads again as soon as a missing drive answers](bug-write-before-the-last-is-not-repaired.md).
 
 `accept-loss` refuses a group that waits for a dead third drive, and says that it "may yet start by itself". The command that `status` names, `drain --give-up-blocks`, works.

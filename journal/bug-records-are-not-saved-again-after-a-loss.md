@@ -9,6 +9,16 @@ so the swap could fail on every manager. A volume whose only group that was then
 
 **The test** is `a_volume_is_saved_again_after_a_loss_although_its_record_changes_meanwhile`, with the planted bug `failed-refresh-is-forgotten`.
 
-## What is left
+## After a restart of every manager
 
-The debt is in the managers' memory. If all of them restart between the accepted loss and those saves, and etcd is lost later, the volumes still vanish. That was only read. It takes three independent faults.
+That debt was only in the managers' memory. If all of them restarted between the accepted loss and those saves, and etcd was lost later, the volumes still vanished.
+
+**The fix.** A manager that starts owes the records of every group that has ever had a loss accepted. The test is `a_volume_is_saved_again_after_a_loss_although_every_manager_restarts_first`, with the planted bug `restart-forgets-owed-records`.
+
+| Option | Outcome |
+|---|---|
+| Skip a record that etcd has changed since the loss | Unsound. Some changes are never saved on the drives, and saving a record as it is does not change it. |
+| Note in the map that a loss's records have all been saved | Not built. It needs a new field, so it would not protect a cluster until its upgrade is finished. |
+| **Owe them all again at each start** | Chosen. Nothing new is stored. |
+
+**The cost** falls only on a cluster that has accepted a loss. Each start of a manager there saves those groups' volumes, and the records that belong to no volume, once more. That is two swaps in etcd for each, 100 at a time, at the lowest priority.

@@ -12,3 +12,15 @@ We did not try making the gateway more patient, since that would slow real failo
 
 **The cost.** A different read of the same extent can get its error from an attempt that ended a few seconds before. Reads of sealed layers have no stream, and are not remembered.
 A second model run read the fix, and found no wrong data. It adds that the read for an unaligned write inherits an attempt too, and that read errors which pass within those seconds can then reach the guest.
+
+## An object that is always under repair
+
+Seed 1373 of `disaster` at 529e93bd still left a read unanswered. We first took it for a gap in the fix above, but the stream was open throughout. There were two older causes.
+
+- **A read waited until nothing in its object was under repair.** A scrub suspected the object's other lost blocks again during each attempt, so two sets of blocks took turns for ever. A read now waits only for the blocks that it met.
+- **Each repeat of a pull was read again.** The drive with bad sectors needed longer for one read than the 45 ms between repeats. It fell seconds behind, so every attempt lasted until its patience ran out, and that drive was never heard.
+  A source now ignores a repeat while it is reading for the same question.
+
+The tests are `a_read_does_not_wait_for_the_repair_of_its_objects_other_blocks`, with the planted bug `read-waits-for-other-blocks`, and `a_pull_that_is_repeated_while_its_blocks_are_being_read_is_read_once`.
+
+**What is left.** That seed's reads are now answered, but it fails a later check. Each attempt at a repair takes the bad drive half a second, and the simulator's scrubs follow each other without a pause. So the group always has a repair under way, and keeps a former witness's one block, which is the safe side.

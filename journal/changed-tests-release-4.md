@@ -62,3 +62,42 @@ No other test or planted bug is gone.
 |---|---|
 | `hiccups-prolong-a-probation` names a directed test | As strict for that bug. No planted bug now shows that `a_probation_ends_among_erratic_drives` can fail. |
 | Golden `check_order` asks only the likest of two types with one name to be in order | **Weaker** where they tie. The wire's two `Data`, and its two `Write`, excuse each other, and only their values' bytes guard them. No stored types tie today. Mended since: each frozen line must match a different type. |
+
+## Since 529e93bd
+
+A separate model run read every hunk of a test that lost an assertion, a limit or a name. It did not compile the planted bugs whose text changed.
+
+| Change | Verdict |
+|---|---|
+| `a_flush_stalls_on_a_lost_link…` | **Weaker, by design.** A flush now outlives a group that it has no writes in by 75 ms after a lost link, and by 200 ms after an unanswered read. Those were 0 and 50 ms. The test pins each new limit to the millisecond, and G10's second holds. |
+| `it_narrows_when_every_answer_is_late` | **Weaker, by design.** The funnel still narrows to 2, but may now try up to 8. A new test covers a delay that is no queue. |
+| `a_drive_of_an_earlier_release_or_without_room_is_refused…` | Its first half went with its rule. Going back to release 3 now needs `--tears dirtily` first, and the new test shows that this restores format 12. |
+| Both simulators set `groups_per_large_volume` to 0 | **A gap.** No simulated fault meets the shipped value. |
+| A third of the simulator's seeds have a named pool | The checks are the same, but those seeds are dealt anew. |
+| `volumes_share_word_only_within_an_epoch`, deleted | As strict: `stints_speak_for_a_group_only_in_the_epoch_that_gave_them` has its rule, with a planted bug. |
+| `a_write_ends_the_wait_of_an_earlier_flush` | As strict. The flush came before the write, so the report that it is held is word enough. |
+| The lane's tests of checks name the last group, and not the first | As strict, with the same counts. |
+| The lane's tests of attachments greet by full names | As strict. They now run under the active release, and two also demand the manager's ticket. |
+| `calls_for_the_status_share_one_look…` | Stricter. It counts on the thread that now looks, and has a lower limit too. |
+| `the_longest_owner_fits_beside_the_longest_roots` | As strict. It encodes the largest value of each field, where it used to estimate. Addresses have a fixed width. |
+| The fuzzer's manager is the council; the managers' `World` sends changes | Only the harness differs. |
+| `a_flush_needs_fresh_word…` with no writes, and `a_flush_that_repeats_the_last…` | **Weaker, by design.** Both groups must now lose their followers, since an empty flush may ask either. The cases with writes are unchanged. |
+| `one_check_serves_the_empty_flushes…` no longer counts a commit's messages | **Weaker.** That fleet takes 6.23, against a limit of 6.1 that was copied from another test, which keeps it. The excess has not been traced. |
+| `a_roll_call_asks_a_sample…` allows 50 pings, and not 26 | **Weaker** than its first form, which failed. It allows for two calls, so it would miss one call of twice the size. |
+| The simulator records no failure for a deposed guest's refused read | As strict for data. The read must be refused as revoked or barred, for a cause that the nemesis knows. Any other error still fails the seed, and such a read returns nothing to judge. |
+| `busy` does not count a move's source as evicted | As strict. That holds only once the new copy is counted, and the others need no witness. |
+| `gateway-keeps-old-followers` names a directed test | As strict for that bug. `reshaping_and_rolling` no longer catches it, and why was not traced. |
+| The simulator's operator names no revision in a call about a pool | Only the harness differs. It could otherwise never create a cluster's first pool. |
+
+These were read before they were merged.
+
+| Change | Verdict |
+|---|---|
+| "One config has two records" is now said of editions; `trust_survivor_does_not_pass_over…` waits for the edition | As strict. An edition is what a config was. |
+| `fails_if_the_heir_reports_at_once`, deleted | It went with its rule, since an heir inherits no writes. The model gains a property. |
+| `a_small_commit_takes_one_barrier…`, `a_drive_keeps_its_shadows…` | As strict for the larger places. The cost of a large shadow is a range of 5%, where it was exact. |
+| `under_load_each_barrier_reports…` | **Weaker with FUA,** by design: 100 frames, since writes now overlap. It is still 50 with barriers. |
+| `a_server_that_goes_dark_in_an_overload…` | Stricter: 1 s, from 1.3. |
+
+That run changed two checks itself, and nobody else has read them. The independent check's keeper now ends a snapshot's export after a backup that it may have killed, and a known bug's script holds that case.
+The script `survivor-is-offered-after-the-intact-copy-returns` said `KEPT` in three runs of three after [its fix](bug-write-before-the-last-is-not-repaired.md), and a test in the simulator has replaced it.

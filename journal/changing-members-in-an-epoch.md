@@ -1,11 +1,11 @@
 # Changing members while a group goes on writing
 
-**This is modelled, and not built.** The product still peers for every change of a record.
+[The protocol](../docs/design/protocol.md#changes-without-peering) has the rules as they are. This is how they were found: first modelled, and [then built](#what-was-built).
 
 ## The problem
 
-Any change to a group's record raises `config`, which ends its epoch and closes its streams (`adopt` in `replica/src/drive/copies/routes.rs`).
-That holds even for naming a standby. One maintenance or rebuild gives a group four or five epochs. One alone takes about 2 ms, but a rack's come together and take
+Any change to a group's record raised `config`, which ended its epoch and closed its streams.
+That held even for naming a standby. One maintenance or rebuild gave a group four or five epochs. One alone takes about 2 ms, but a rack's come together and take
 13 to 28 ms each, and a volume has 16 groups. On 75f44bde, p99 went from 1.7 ms to 101 ms in a rack's maintenance, and to 45 ms in its return.
 
 The difficulty is that recovery reads a drive's `activated` and `head` for their epoch's config, and looks that up in the record's terms. If an epoch outlives
@@ -125,25 +125,61 @@ And it promised to restore a group that had dropped a copy with no witness at al
 **Not modelled:** leases, fences, room, damage and taking writes back. Doubts and tails are covered only by the property that they rest on. A handover is modelled without witnesses. Endorsements
 and announcements are taken as given for any peering. The release of a copy that was let go is not ordered against advice.
 
-## How to build it
+## What was built
 
-Each step can land by itself, behind `release() >= Release::FOUR`, and each rule above needs a planted bug.
+It differs from the design above in these ways. The model `planned` was changed to match the first. The others only choose among what the models allow.
 
-| Step | Files | What to do |
+| The design | What was built | Why |
 |---|---|---|
-| 1. Advice | `map/src/group.rs` | Add `advice: Since<4, u32>`, and put it in `Route::freshness`. Write one function that compares two records, and raises `advice` only if nothing differs but `standbys`, `excused`, `on_probation`, `moving`, `onward`, `let_go` and members that are neither counted nor witnesses. |
-| | `manager/src/decide/{rebuild,standbys,balance/*}.rs`, `manager/upkeep.rs` | Call that in the place of each `config + 1`. A release, a verification and "serves in this very config" (`decide/erasure.rs`) must name the advice too. Extend the model `erasure` first. |
-| | `replica/src/drive/copies/routes.rs`, `copy/mod.rs`, `primary/roster.rs` | On advice, keep the roles. Work out the roster's joiners and `Damage::note_members` again, and dismiss a trailer that has gone. A standby that becomes a member changes its role. |
-| 2. Planned records | `map/src/group.rs`, `replica/src/copy/config_proposal.rs` | Add `is_planned` to the record and the proposal. Every other writer clears it, and so does `succeeding` if the record is unannounced. |
-| | `replica/src/drive/{open,copies/routes}.rs`, `copy/watch.rs` | Keep the promise through the next planned config. Accept orders whose epoch has an older config, which are now answered with `News`. A member must remember whom it promised, and not ask the record. |
-| 3. Handover | `wire/src/{peer,stream}.rs`, a new `replica/src/copy/primary/handover.rs` | The order, and a reply that moves a stream. Build `Activated` from the acks. `Reporter` has most of a stream's state. Trailers are dismissed, and invited again. The heir peers if the order has not come within a retry. |
-| | `gateway/src/stream/mod.rs` | Change the channel, and keep the stream and its evidence. |
-| 4. Versions | `block/src/version.rs` | Add `Version::config`. `Position`, `Applier`, `Sequencer::version` and `Fences` then count operations apart from their versions. |
-| | `replica/src/copy/{votes,second,successor,tail,doubt,standby}.rs`, `drive/copies/routes.rs` | The four rules. `git grep -E '(epoch\|activated)\.config'` finds the places. `votes::holds` must look at `intact_through`. `doubt::await_missing` takes later configs for later epochs, and must try both. |
-| | `manager/src/map_rebuild/{groups,histories}.rs`, `fleet.rs`, `map/src/overruled.rs` | The same. **But `served_in` must come from a settled version:** a head that has a change does not show that it was saved. |
-| 5. Count and drop | `replica/src/commit/{sequencer,stopwatch,checks}.rs` | Move followers between `awaited` and `trailers`: in when the change is numbered, and out when it is saved. Give each the range of operations that wait for it. |
-| | `replica/src/copy/member/following/{care,catch_up}.rs` | Apply the change. `Following` copies three facts from the record when it starts, and they must follow the change and not the route. So must `may_merge`, and `CopyHost::is_awaited`. |
-| | `replica/src/copy/primary/roster.rs`, `member/delta.rs` | Invite a standby, and let it take a delta before it is named. It must not erase that as an idle standby would. `awaits_a_verdict` and `rightful_primary` count from the epoch's start, and need the change's. |
-| 6. Tests | `testing/sim` | Count the epochs and closed streams of a maintenance, a rebuild and a return. The audit of durable writes must go by `version.config()`. |
+| The heir inherits each stream's numbered writes, and reports them saved | The lane sends every unsaved write again, on the same stream | Queued writes wait for the handover and a commit anyway, so the longest wait is the same. No patch, refusal or copy-up is in flight across it. |
+| A copy adopts a planned record at once, and keeps its promise | It saves the record, and adopts it with the primary's order | Some sixty places read the route. They now all see the one that the copy's last operation was numbered under. |
+| A proposal says that it is planned | Managers tell that from the two records | No message changes, and a drive can check it too. |
+| Routes and releases name the advice | `sites_revision` has it in its top half, and a release names `config + advice` | Reports and orders keep their shapes. That sum is what `config` used to be, so the model `erasure` stands as it is. |
+| 65,535 changes in an epoch | 255 | A ninth byte in each of five versions could overflow a copy's row of state. |
+| A dropped copy can stay on as a trailer | It leaves, and is invited again | One path fewer. It has only moments to catch up on. |
+| Managers remove the source of a move while it is counted | Its primary drops it first, and the removal is advice | A drive that is no longer listed erases itself, and cannot save a change. |
 
-Steps 1 to 3 leave recovery alone. They remove every pause of a maintenance or a move but the count and the drop.
+A handover with a witness is not modelled, so it peers.
+
+### What each step gained
+
+The simulator's profile `upkeep` services two racks in turn, rebuilds a lost server and drains another. These are sums over eight seeds, as peerings / streams opened. The first row is of the even seeds
+from 2 to 16, in which release 3 is active. The others are of the odd ones. Their groups and layouts differ slightly.
+
+| | Maintenance | Return | Rebuild | Drain |
+|---|--:|--:|--:|--:|
+| Groups concerned | 162 | 162 | 41 or 42 | 43 |
+| Every change peers | 324 / 592 | 377 / 758 | 195 / 356 | 209 / 382 |
+| With advice | 162 / 309 | 217 / 494 | 64 / 123 | 100 / 188 |
+| With changes and handovers too | 0 / 0 | 0 / 0 | 18 / 48 | 0 / 0 |
+
+In the first two rows the rack lost its power, and in the last its servers were stopped. With a cut, the return still opened 74 streams, on connections that had died.
+Handovers and changes were built together, and not measured apart. A third of the groups are handed over, once in each deed.
+
+### What the models had left out
+
+These came from reading the rest of recovery against the new rules. Each has a test and a planted bug, apart from the last two.
+
+- **Voters with a damaged tail go back to a drive that lacks it.** A witness that has yet to get its backlog lacks saved writes too, and so does the dropped copy. Only a drive that the next operation waited for will do.
+- **A copy that was counted in the last epoch seconds a fallback source.** One that was dropped within it must not.
+- **A doubt counts operations, and not changes,** so it is compared by number alone.
+- **A dropped copy still said that it had caught up in the epoch.** The next peering would have counted it at once.
+- **An idle stream could be handed to an heir that never got the order.** Nobody would close it, and it would vouch for its group for ever. It now sends a check.
+- **A delta kept any block of its own epoch,** which is stale if the witness has been relieved and invited again.
+- **A lane learnt of new members only from a new epoch.** It is now sent the route with each change.
+
+Lanes share word among the groups on the same shards, and knew a group's shards by its epoch. So a change ends the stints of the copies that take it.
+
+One wrong guess showed in the counts. A primary with four counted copies was at rest, so a manager sometimes removed the source of a move before the primary's next tick, and the group peered.
+
+## What is left
+
+- A rebuild onto the group's own witness peers twice. That is a fifth of the groups among six servers, and should be rare in a fleet.
+- The lead of a group that has a witness moves by peering, and so does that of a primary which limps.
+- A lane whose connection to the heir died unnoticed, as after a silent cut, opens its streams again.
+- A rebuild of the map cannot see that a change was saved, since drives do not describe `settled`. So it waits for the dropped copy in the few cases in which it would for a drop that had not served.
+- A former witness can keep its delta for ever, with nothing lost: "a surplus copy is never erased", in seed 62 of `disaster`, and once in about 300 seeds of `loss`. One counted copy goes on needing every drive,
+  although its repairs end and every drive answers them. They wait long for a source whose reads fail, and the same lost blocks are suspected again meanwhile. The likely cause is that `Damage::is_asking_again` is
+  cleared only when there is no suspect at all. It should list the blocks that are to be asked for, and `conclude` should strike them off. That code is older than this work, but the failure has not been seen without it.
+- The searches of every profile ran before lanes shared word, and before a return was paced by suggestions. They should be run again, and `endurance` was not among them.
+- No commit wait has been timed on real processes.

@@ -103,12 +103,4 @@ Charging prompt work a quarter did not mend the surge's p99, as we had guessed i
 
 ## What is left
 
-- **The queue of 5 ms is on the edge.** Over a third of its packets are lost, and builds that differed only in the funnel's sizes made 0 to 27 proposals. The transport knows of losses at once, and could tell the funnel and the links.
-- **Some volumes may get almost nothing** in a deep overload, as the `verify` guests did. The simulator's guests make only small writes, and cannot show it.
-- **A delay that is no queue narrows the funnel too**, if it is over 70 ms and in every answer. Links' gates have a way out of that, and the funnel has none.
-- Catching up keeps its own rule, of one small piece in every other round trip for each drive. A rebuild beside an overload has not been run. Resent writes and the opening of streams pass no gate, which matters when a site returns.
-- The gateway still has three estimates of the common delay (`lag.rs`, `silences.rs`, `lateness.rs`), and the funnel could replace the state in `scheduler/overload.rs`. We deleted none of them.
-- A primary prods each late follower every 100 ms for each group, whatever the delay. A lane that has lost a group is sent all its grants.
-- **Packets.** Beyond a round trip of 2 ms, a commit takes a check and two hails besides its six messages. Next come one connection between two processes, and holding a busy link's small messages until its last packet is acknowledged.
-  `--machine-packets` measures both, once the simulator's shards can share a process.
-- A site's return into an overload, at 300 and 1,000 servers with a limp and dead drives, has not been simulated. It needs the queues laid before the power returns, and guests that read.
+[The next entry](sharing-a-full-network.md) deals with the starved guests, losses, long paths, roll calls and a site's return, and lists what remains.

@@ -675,3 +675,29 @@ That manager had started behind a partition, and its pause between loads had gro
 In seed 52000005522, managers refused a `trust-survivor` just as a drive regained power. Those two are the failures among 27,673 seeds, from 32 minutes on 24 cores around the fix for namesakes. Both fail without it too.
 
 **QEMU.** Its assertion was `section_index < d->map.sections_nb`, in `iotlb_to_section`, before the guest had printed anything.
+
+## Shadows, planned changes and shared word
+
+A separate model run tested these on the builds that followed 529e93bd, on four cores of a machine with a load of 70 to 560. No run returned older or wrong data.
+
+| What | Runs | Failed |
+|---|--:|--:|
+| `last-writes-and-their-proofs-rot`: 137 cuts, with harm to two drives | 12 | 4 |
+| `last-write-and-its-proofs-rot-on-three` | 22 | 0 |
+| `faults-amid-upkeep`: 64 faults, 58 of them with changes and handovers built in | 7 | 1 |
+| `two-releases`, from release 3 | 3 | 0 |
+| Stories at random: three with shadows, and one behind a queue of 150 Mbit/s | 4 | 1 |
+| Other stories, mostly of flushes, order and migrations | 20 | 1 |
+| Fresh seeds of 32 profiles, at 529e93bd | 2,174 | 0 |
+| Fresh seeds of 13 profiles, on two later builds | 811 | 4 |
+
+- One failure was [a stall beside an intact copy](bug-write-before-the-last-is-not-repaired.md), which is older than shadows and is fixed. One was the export that a killed backup leaves, which is a known issue.
+- In two, a block that both running drives had lost gave errors until the third returned, and then read as saved. B4 allows that, and the story now does too. No later run has reached that case.
+- Two were mistakes in the new stories. In another, `fewer-lanes` ran out of time at a load of 560, when a start of the cluster took 15 s. It passed on a later build.
+- The four seeds could not create their first pool, which was the simulator's mistake.
+
+As a control, all three drives lost the last write without a trace. The judge then reported older data, as it should.
+The guide to pools worked on a local cluster, through a cut, a rebuild of the map and a pool's delete. So did a new cluster with no `default` drives.
+
+**What this does not show.** Faults amid upkeep come at random within a step, and no run counted how many fell inside a change or a handover. Nothing aimed at prune lists or at an overload with faults, or tried `scrub --wait` on copies that differ.
+The stories with shadows and partitions did not run on the last build, and no story has two pools.

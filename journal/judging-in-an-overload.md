@@ -24,6 +24,8 @@ Paying for failovers too was tempting, since trouble would then hold everything 
 
 With a slow rack of 3,840 copies, all went on probation within 8 s without the rate. With it 1,667 did, and then 490 in the next 5 s. The figures of the rate are reasoned, and were not tuned on machines.
 
+Counting a copy again and handing the lead back [came to share it later](a-managers-work.md#one-rate-and-a-stay).
+
 **Drives that hide each other.** A suspect was compared with nearly the worst of its peers, which is another limper if three of twelve are slow. The median as the only norm would bring back [the false convictions](limping.md#when-everyone-is-slow).
 So a drive is also compared with the best two thirds, by four times the margins, and only if a fifth of its writes are late. Three real drives that were 10 ms slower were all named within 15 s, where none was in 25.
 The guest's p99 stayed at 79 ms, against 7 in the calm, probably because a group with two slow copies can leave out only one.
@@ -31,6 +33,5 @@ The guest's p99 stayed at 79 ms, against 7 in the calm, probably because a group
 ## What remains
 
 - None of this has run in a real overload.
-- An overload of the drives alone is not recognised, so it can still use up a probation. It should suspend only the judging of drives, and emptying.
-- Counting a copy again after a drop, and handing the lead back, are the primaries' proposals, and do not share the rate. A manager that held them back would only be asked again, every heartbeat. They need an answer that says to wait.
+- An overload of the drives alone is told in the same way, by the time in drives. It suspends only the judging of drives, and emptying, and `status` does not mention it.
 - Servers that limp together can still hide each other. Machines of uneven speed made us wary of the second norm there.

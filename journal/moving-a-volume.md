@@ -154,4 +154,4 @@ Each piece should take under an hour. All new bytes belong to release 4, or to t
 | 9 | The job, `volume move`, the API, quotas in both tiers, Cinder's retype, and the guide | `core/manager/src/decide/jobs`, `api`; `holdfast/src/commands/volume` | `testing/independent/tenant.py` moves at random. PostgreSQL through a power cut. Commit p99 beside a move. |
 | 10 | Spreading: a move within the pool, which managers begin when a volume's share outgrows its drives | `decide/{moves,volumes}.rs`, `diagnosis/drives.rs` | A volume that has grown a hundredfold fills 70% of its pool. |
 
-Pieces 4 and 7 can be built side by side, once 3 is there. From then on, volumes that have never been attached can already be [placed again](pools.md#placing-by-hypervisor).
+Pieces 4 and 7 can be built side by side, once 3 is there. From then on, volumes that have never been attached can already be [placed again](one-check-for-many-volumes.md#what-is-left).

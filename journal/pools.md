@@ -1,6 +1,6 @@
 # Pools of drives
 
-**This is designed, and its quorums are modelled. Nothing is built.** [Moves between pools](moving-a-volume.md) have a page of their own.
+**Pools, tiers, quotas and deletion are built. An electorate for each pool is only [designed and modelled](#a-dark-pool), and so are [moves between pools](moving-a-volume.md).** [The guide](../docs/guides/pools.md) says how pools are used.
 
 ## The problem
 
@@ -28,47 +28,70 @@ We once [rejected cells](cells.md), since they saved only 7% of the connections.
 | | Has | After a rebuild of the map |
 |---|---|---|
 | A drive | The name, of up to 32 bytes, in its superblock. It enrols with that, and its record keeps it. | It says so again. |
-| A group | `pool: Since<4, PoolId>`, a hash of the name, as a rack's id is. It never changes, and `default` is 0. | It is in each copy's route. |
+| A group | `pool: Since<4, PoolId>`, a hash of the name. `default` is 0. | It is in each copy's route. A group of which no copy is found gets that of a volume's other groups, or else of most silent drives. |
 | A volume | Nothing. It is in the pool of its groups. | |
-| A pool | `Record::Pool`: its name, its tier, and whether it is deleted. It is saved first. | From the catalogs, or else from its drives, with no tier. |
+| A pool | `Record::Pool`: its name, its tier, and whether it is deleted. It is saved first. | From the catalogs, or else from its drives, with its name for a tier. |
 
-An edit is flawed, and so refused, if it gives a group a member or a standby of another pool, or a volume groups in two. So no mistake of a planner can mix them.
+An edit is refused if it gives a group a drive of another pool, or a volume groups in two. So no mistake of a planner can mix them.
 
-**The upgrade.** Whatever release 3 wrote reads as `default`, and nothing is converted. `pool create` is refused until release 4 is active. A drive with a pool has release 4's format, so no older server takes it for `default`.
-It is not enrolled until its pool exists, and `status` gives the command. That also catches a mistyped name.
-
-**A replaced drive.** One that is formatted without `--pool`, in the slot of another pool's drive, is not enrolled either. Otherwise a forgotten option would slow every volume of `default`. Only a drive of the same pool is a slot's heir.
-
-**Deleting a pool.** Groups are numbered without holes, so that a rebuild can miss none. So a pool with no volumes and no purges **retires** its groups: the fleet's records are saved again elsewhere, and
-the pool's record then lists their numbers for ever. Its drives can now be removed. `default` can be emptied in the same way, and keeps its name.
+Whatever release 3 wrote reads as `default`, and nothing is converted. A drive with a pool has release 4's format, so no older server takes it for `default`, and its enrolment cannot be encoded for an older manager.
 
 ## Each piece of logic once
 
-Planners already take a `View`, and 45 of the manager's files walk all its drives, groups or reports. `View` gets a **scope**, which is one pool or the fleet, and `drives()`, `groups()` and `reports()` keep to it.
-`mirror/placements.rs` has the index. The upkeep then runs each planner once for each pool, and no planner names a pool.
+Planners already took a `View`. It now has a scope (`scope.rs`), and `drives()` and `groups()` keep to that. The upkeep surveys one pool at a time, and no planner of copies names a pool.
+The fleet's own records draw sixteen groups from each pool in turn, and any one pool's are enough.
 
-| | What else changes |
-|---|---|
-| Placement, copysets, standbys and witnesses | Nothing. Witnesses come only from standbys and members. A pool with no fourth drive has none, even if its servers have other drives. |
-| Founding | One plan at a time, since numbers are shared. The groups and copysets that are wanted go by the pool's drives. |
-| Rebuilds, balancing | Each pool has its own batch and its own round. None waits for another to settle. |
-| Outages | A rack is dark for a pool if that pool's drives there are. |
-| Limps, congestion | Peers are of the same pool. A server is judged once for each of its pools. |
-| Room | One function gives a pool's, for `status`, the metrics and the dashboard. The trash is purged for room only in the pool that lacks it. |
-| New volumes | `mirror/provisions.rs` is kept by pool, and `stripes_for` goes by the pool's groups. |
-| The fleet's own records | Their sixteen groups are drawn from each pool, and any one pool's are enough. |
+## Where the design was wrong
 
-The I/O path has shared state too. These come from reading, and each needs a test that fails first.
-
-| Shared by all pools | What would happen | The change |
+| It said | What we found | Built instead |
 |---|---|---|
-| A shard's longest recent delay, stint and liveness proof | A slow drive lengthens its neighbours' failovers, and a dark follower holds up their flushes. | A shard has drives of one pool. Shards can still share a thread. |
-| Roll calls, and "most peers are late" | A large slow pool passes for an overload. | That follows, since a shard's peers are then of its pool. |
-| A lane's gates and baseline | A slow pool's usual time passes for a queue. | One set for each pool. The funnel stays shared, as the wire is. |
-| A lane's 16 turns for idle checks | Volumes of a slow or dark pool keep each for up to 50 ms. | Turns for each pool |
-| A lane's 256 MiB | Eight stalled volumes cut all the others to 1 MiB each. | A share for each pool |
+| A drive is not enrolled until its pool exists. | A refusal is final until the server restarts, so the order of two commands would have mattered. | It enrols, gets no groups, and `status` gives the command. |
+| `pool create` is a command like any other. | Every command was refused until there were groups, so a cluster could not begin without `default`. | It is the one change that a map without groups takes. |
+| A volume that names nothing goes to `default`. | A fleet that is split only to bound its failures has one tier and no `default`, and every tool would have had to name that tier. | If there is just one tier, it gets that. |
+| A deleted pool retires its groups, and lists their numbers for ever. | That needs new rules for the rebuild of the map, for the catalogs in those groups and for their gaps. | The empty groups go to the largest other pool, and are drained there by ordinary moves. The rebuild did not change. The heir is left with more groups than it would found, up to four times. |
+| Each pool has its own round of rebuilds. | A round is one swap of up to 100 groups, and takes milliseconds. | One round, shared. Each pool has its own time to settle. |
+| The trash must be purged only in the pool that lacks room. | It already went by the full drive. | Nothing |
+| The name fits in the superblock. | By the test's estimate it was 31 bytes over. The estimate was loose. | The test encodes the largest roots that there can be. |
+| `status` compares medians, and warns at fourfold. | Managers know only how many writes took 2, 4, … 64 ms. | It warns if most writes of three or more drives take a time that the fastest third need for under a tenth. It cannot tell 50 µs from 1 ms. |
+
+We also lost a build to our own assumption that every drive is news. A manager drops the news of its first load, so one that had restarted never surveyed any pool. Three tests and 5 of 57 seeds showed it. After the fix, seeds 0 to 495 passed, 94 of them with two pools and 67 with one named pool.
+
+## Isolation, measured
+
+`testing/sim/src/story/pools.rs` runs four databases on three servers with datacenter NVMe, beside a pool of six servers whose drives take 2 ms. All guests share one lane.
+The table has the p99 of the quick pool's flushes and FUA writes, over 8 s of virtual time in each state. The test allows 1.1 times the first.
+
+| The slow pool | Seed 1 | Seed 3 |
+|---|--:|--:|
+| Has no guests | 286 µs | 289 µs |
+| Has four databases | 284 µs | 288 µs |
+| Also has a guest that writes in bulk | 285 µs | 288 µs |
+| Rebuilds a wiped drive | 286 µs | 290 µs |
+| Is full | 283 µs | 289 µs |
+| Is dark | 284 µs | 289 µs |
+
+That simulator charges nothing for bandwidth, and a fixed time for each batch of work. So this shows that nothing waits for the other pool, and not what sharing a core or a link costs. Real processes were not timed.
+
+A real server gives each pool shards of its own (`runtime/src/shard_pools.rs`). It reads the names before it deals out the drives, and guesses for one that does not answer within 250 ms.
+
+A lane still shares three things between pools. They come from reading, and none showed in that test, whose slow pool has only six volumes.
+
+| Shared | What could happen | The change |
+|---|---|---|
+| Its gates and baseline | A slow pool's usual time passes for a queue. | One set for each pool. The funnel stays shared, as the wire is. |
+| Its 16 turns for idle checks | Volumes of a slow or dark pool keep each for up to 50 ms. | Turns for each pool |
+| Its 256 MiB | Eight stalled volumes that flood cut all the others to 1 MiB each. | A share for each pool |
+
+## Large volumes
+
+With at most 16 groups, one volume got `ENOSPC` while half of 96 drives were empty. It now gets up to 256, so that none has over 128 GiB of it or a quarter of a drive.
+They are taken in passes: no drive gets another share while some group's drives all have fewer. The rule of a quarter at first applied to every volume, and gave thin ones on small drives hundreds of groups. It now applies only while the pool could hold all its volumes in full.
+
+A volume that is grown keeps its groups, so it can still fill their drives. `status` then names it. Only a move can mend that.
 
 ## A dark pool
+
+**Nothing in this section is built.** It changes who may confirm a map, so a mistake there serves old data, and it needs its own stories and planted bugs first. The test `known_bug_a_dark_pool_with_most_servers` shows the gap.
 
 Today each server has one vote in [one electorate](../docs/design/old-maps.md#two-quorums). By reading, this is what would happen to the other pools if a pool with most of the servers went dark:
 
@@ -86,7 +109,7 @@ Today each server has one vote in [one electorate](../docs/design/old-maps.md#tw
 | Scale the votes, as for racks, so that no pool has over a third | It takes three pools. With two at a half each, one dark pool and one dead drive are too many. |
 | Vote a dark pool out | That takes the quorum which has just gone. |
 | Let the managers' own disks vote | They are restored together with etcd, which is the very case that quorums are for. |
-| **An electorate for each pool, beside the fleet's** | Chosen |
+| **An electorate for each pool, beside the fleet's** | Chosen, and not yet built |
 
 If either of two pools can go on alone, their quorums cannot meet. So each fact must belong to one of them. **A change is noted by the electorates that must confirm a map before anyone acts on what it changes.**
 
@@ -120,55 +143,18 @@ That holds in all 177,388 states with three changes, and all 2,449,710 with four
 
 **It leaves out** changes of an electorate, which `quorums.rs` has for one, and endorsements and testimony, which go by managers and do not change. It also leaves out the rebuild, and tenures.
 
-### What is left
+### What the design leaves
 
 - Two pools can go on in two histories, if etcd is restored while one is dark. No data is at risk, but the managers refuse the map when that pool returns, and it must be rebuilt. The model reaches this, and a story must rebuild from it.
 - A revocation that only dark drives have noted is missing from such a map. So the command waits for each pool that runs, and names those that do not.
-- Most managers and most of etcd must outlive the pool. `status` warns if they stand on one pool's servers.
+- Most managers and most of etcd must outlive the pool.
 - A clone stalls at blocks of a dark parent. It goes in its parent's pool unless it is told otherwise.
 
-## Tiers, quotas and commands
+## What is left
 
-```
-holdfast pool create fast-1 --tier nvme        # and list, show, delete
-holdfast drive format /dev/nvme0n1 --pool fast-1
-holdfast volume create db --size 100G --tier nvme      # or --pool fast-1
-```
-
-- A pool's tier is its name unless one is given. It can be set later, since `default` begins without one. That may leave a project over its quota, as lowering a quota does.
-- A volume that names neither goes to `default`. If that has no groups, the error lists the tiers.
-- Among a tier's pools that serve and have headroom, a volume takes the one that its hypervisor uses most, and otherwise the least provisioned.
-- A quota may have a size for each tier, beside the total. Only operators name pools, and projects name tiers. A Cinder volume type has `holdfast:tier`.
-- `status` warns when the median time to save a write differs fourfold between two drives of a pool. It compares with the fastest third, so that slow drives cannot hide each other.
-
-### Placing by hypervisor
-
-One fresh word can cover many volumes' empty flushes, if each has a group that is led by the same few servers. That choice is made **within** the pool: a hypervisor has a few such servers in each pool that it uses,
-drawn by a hash of the two names. So nothing is recorded, and a hypervisor with two tiers sends two checks.
-
-A volume that was created with no hint cannot just be given other groups at its first attachment, since they may have its id in a gap. It takes a new [body](moving-a-volume.md#the-design), which is a move with nothing to copy.
-
-### Large volumes
-
-The limit of 16 groups goes without any move. A volume gets enough groups, up to 256, that none has over 128 GiB of it or a quarter of a drive, and gets them on as many drives as it can.
-Creating or growing one beyond what its groups' drives can hold gives a warning. When they fill, `status` names the volume, and does not advise more drives.
-
-## The plan
-
-Each piece should take under an hour. Paths are under `crates/`, and bare ones under `core/manager/src`. The commands are offered only in piece 9.
-
-| | Piece | Files | Its tests, from the first merge |
-|--:|---|---|---|
-| 1 | The bytes, and the rule against mixing | `base/map/src/group.rs`, `base/wire/src/control/enrolment.rs`, `core/store/src/disk/superblock.rs`, `mirror/{pools,records,placements,soundness}.rs`, `decide/{pools,starts,slots}.rs` | Golden bytes. Release 3's drives and map read as `default`. A mixed group is refused. Each refusal to enrol. |
-| 2 | The scope, for founding and all that places a copy | `fleet.rs`, `manager/upkeep.rs`, `decide/{placement,founding,copysets,standbys,rebuild,outages,balance}` | One pool gives the same traces as before. The simulator draws a second pool in a third of the seeds of **every** profile, and its auditor checks where each copy is. |
-| 3 | Volumes, tiers, room and large volumes | `decide/{volumes,clones,trash}.rs`, `mirror/provisions.rs`, `manager/sweeper` | One volume takes 70% of 96 drives. A full pool purges no other's trash. |
-| 4 | Catalogs and the rebuild of the map | `mirror/intents.rs`, `map_rebuild` | The stories of rebuilt maps, with two pools and with a lost pool record |
-| 5 | Electorates, noting and announcements | `mirror/electorate.rs`, `decide/{elections,quorum}.rs`, `manager/{noting,announcements,saves,answers}.rs` | A directed test and a planted bug for each row that the model refuted |
-| 6 | Confirmation and lanes' starts. Acting on a pool takes a `Confirmed` value for it, so that no path can forget to ask. | `manager/{doubts,reports,tasks}.rs`, `mirror/grants.rs`, `core/gateway/src/lane` | `testing/sim/src/story/pools.rs`: the larger pool is dark, while managers and gateways restart, a guest migrates and a survivor goes on. The plots against the map, with a pool dark. |
-| 7 | Shards and lanes by pool | `process/runtime/src/server.rs`, `core/gateway/src/{scheduler,idle_checks.rs}` | In virtual time, the fast pool's p99 is within 1.1 times its own, while the other is slow, full, rebuilding or dark. |
-| 8 | Limps, diagnosis, metrics, the dashboard and alerts | `limps`, `diagnosis`, `api/status.rs`, `process/runtime/src/manager/dashboard` | A slow pool is no limp, and a limper within it is. All three agree on room. One pool's `status` reads as before. |
-| 9 | The commands, the API, `local up`, and the guide | `holdfast/src/commands/{pool,drive,volume}.rs`, `process/{offline,local}` | A real cluster of two pools, with piece 7's comparison. A rolling upgrade, and then a pool. Random tenants in both. |
-| 10 | Quotas by tier, and Cinder | `mirror/projects.rs`, `decide/projects.rs`, and the driver | Two creations race for the last of a tier. |
-| 11 | Deleting a pool | `decide/pools.rs`, `map_rebuild/groups.rs` | A rebuild after its drives have gone, and after one has returned |
-
-After piece 2, the pieces 3 and 4, 5 and 6, and 7 and 8 can go side by side. Piece 6 has the most risk.
+1. Electorates, noting and announcements for each pool (`mirror/electorate.rs`, `decide/{elections,quorum}.rs`, `manager/{noting,announcements,saves,answers}.rs`), with a directed test and a planted bug for each refuted row.
+2. Confirmation and lanes' starts for each pool. Acting on a pool should take a `Confirmed` value for it, so that no path can forget to ask. A manager could withhold a lane's permits for a pool until its start is announced there.
+3. A lane's gates, turns and memory for each pool, each after a test that fails.
+4. Two pools in the simulator's scripted profiles, which now get one named pool. Deletions and wide volumes are in no seed.
+5. Congestion is still judged for the whole fleet, and a server that limps in one pool is put on probation in all of its pools.
+6. A backup does not record its volume's tier, and Cinder is told the room of all tiers together.

@@ -7,8 +7,8 @@ One table for each run at full size. [The questions](questions-for-release-4.md)
 **Offered 2 million commits a second, 300 servers in one pool went on serving.** All 300 generators finished, and carried 240,000 a second, which is 69% of the bare program's most. No answer was wrong.
 But 13,600 changes of groups were proposed, where the aim is under 384, and 69 of 300 `verify` guests got no write in 25 s. The best run so far is still [an older build's](runs-at-scale.md) 270,000, with 380,000 offered on machines whose bare program carried 468,000.
 
-The build was c4d366c6c, [much of which is not in the product yet](work-that-waits.md). Each figure is from one run of `scripts/many-machines`, on 150 virtual machines of 6 cores, each with two servers of one shard and two gateways. Their hosts took back up to four cores,
-and round trips took 2 ms or more. Drives were simulated, in memory. Triples are the median machine, the one at 90%, and the last. The overload on one machine had not passed yet.
+The build was c4d366c6c. Each figure is from one run of `scripts/many-machines`, on 150 virtual machines of 6 cores, each with two servers of one shard and two gateways. Their hosts took back up to four cores,
+and round trips took 2 ms or more. Drives were simulated, in memory. Triples are the median machine, the one at 90%, and the last. The overload on one machine [had not passed yet](sharing-a-full-network.md#what-is-left).
 
 | Phase | The limit, `bare_commits` | Holdfast | Release 3 |
 |---|--:|--:|--:|

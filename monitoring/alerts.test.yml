@@ -311,3 +311,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "At this rate the cluster is 85% full within a week. `holdfast status` says who is growing."}
+
+  - name: one pool of two fills
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_pool_capacity_bytes{pool="fast"}', values: 100x80}
+      - {series: 'holdfast_pool_capacity_bytes{pool="slow"}', values: 1000x80}
+      - {series: 'holdfast_pool_used_bytes{pool="fast"}', values: 90x80}
+      - {series: 'holdfast_pool_used_bytes{pool="slow"}', values: 90x80}
+      - {series: 'holdfast_pool_room_bytes{pool="fast"}', values: 1000-1x80}
+      - {series: 'holdfast_pool_room_bytes{pool="slow"}', values: 1000x80}
+    alert_rule_test:
+      - alertname: HoldfastPoolNearlyFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: fast}
+            exp_annotations: {summary: "The pool fast is over 85% full, and may have no room to rebuild. Add drives to it."}
+      - alertname: HoldfastPoolFillingUp
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: fast}
+            exp_annotations: {summary: "At this rate the pool fast is 85% full within a week."}

@@ -71,6 +71,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The cluster is over 85% full, and may have no room to rebuild. Add drives."
+      - alert: HoldfastPoolNearlyFull
+        expr: max by (pool) (holdfast_pool_used_bytes / holdfast_pool_capacity_bytes) > 0.85 and on() count(count by (pool) (holdfast_pool_capacity_bytes > 0)) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool {{ $labels.pool }} is over 85% full, and may have no room to rebuild. Add drives to it."
+      - alert: HoldfastPoolFillingUp
+        expr: max by (pool) (predict_linear(holdfast_pool_room_bytes[6h], 7 * 86400)) < 0 and on() count(count by (pool) (holdfast_pool_capacity_bytes > 0)) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At this rate the pool {{ $labels.pool }} is 85% full within a week."
       - alert: HoldfastFillingUp
         expr: max(predict_linear(holdfast_room_bytes[6h], 7 * 86400)) < 0
         for: 1h

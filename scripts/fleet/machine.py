@@ -104,14 +104,15 @@ class Machine:
         shutil.copytree(self.secrets, self.dir)
         if self.index < MANAGERS:
             self.start_control_plane()
-        drives = [self.drive(server, number) for server in self.servers for number in range(self.plan.drives)]
-        for drive in drives:
-            with open(drive, "w") as file:
-                file.truncate(self.plan.drive_mib << 20)
-        each(lambda drive: self.insist("drive", "format", drive, tries=1), drives, 8)
+        each(self.make_drive, [(server, number) for server in self.servers for number in range(self.plan.drives)], 8)
         sleep_until(at)
         each(self.start_server, self.servers)
         each(self.start_gateway, self.gateways)
+
+    def make_drive(self, place: tuple[int, int]) -> None:
+        with open(self.drive(*place), "w") as file:
+            file.truncate(self.plan.drive_mib << 20)
+        self.insist("drive", "format", self.drive(*place), *self.plan.pool_options(place[0]), tries=1)
 
     def start_gateway(self, gateway: int) -> None:
         name = f"g{gateway}"
@@ -148,7 +149,8 @@ class Machine:
             gateway, number = volume
             name = f"g{gateway}-{number if number >= 0 else 'verified'}"
             size = f"{50 + (gateway + number * 7919) % 451}G"
-            self.insist("volume", "create", name, "--size", size, unless="exists")
+            self.insist("volume", "create", name, "--size", size, "--hypervisor", f"g{gateway}",
+                        *self.plan.pool_options(gateway), unless="exists")
             self.insist("volume", "attach", name, "--gateway", f"g{gateway}")
 
         each(make, [(it, number) for it in self.gateways for number in range(-1, self.plan.volumes_of(it))], callers)

@@ -43,6 +43,10 @@ class Plan:
         """A gateway uses the pool of the server with its number."""
         return range(server % self.pools, self.servers, self.pools)
 
+    def pool_options(self, number: int) -> list[str]:
+        """For the drives of this server, or the volumes of this gateway."""
+        return [f"--pool=p{number % self.pools}"] if self.pools > 1 else []
+
     def rack_of(self, server: int) -> int:
         return server // self.pools % self.racks
 

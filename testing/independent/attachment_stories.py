@@ -120,6 +120,26 @@ def named_attachments(w: World) -> None:
 
 
 @story_alone(light_load=True)
+def repeated_named_attach(w: World) -> None:
+    """The platform asks again and again while its guest runs, and things fail."""
+    cluster, here = w.cluster, w.other_hosts[0]
+    cluster.must("volume", "create", "v", "--size", DENSE.size)
+    guest = NamedMachine(w, here, "v", "qemu")
+    w.do("a named guest to boot", guest.start, ["blank"])
+    guest.load()
+    for _ in range(4):
+        fault = passing_fault(w, here)
+        again = cluster.json("volume", "attach", "v", "--gateway", here.gateway, "--holder", "vm")["attachments"]
+        if [(it["id"], it["uri"]) for it in again] != [(guest.attachment["id"], guest.attachment["uri"])]:
+            w.complain("ownership", f"a repeat has turned {guest.attachment} into {again}")
+        run(w, guest, spread("write", DENSE.size), spread("read", DENSE.size))
+        fault.join()
+    guest.end()
+    cluster.must("volume", "release", guest.attachment["id"])
+    cluster.must("volume", "delete", "--purge", "v")
+
+
+@story_alone(light_load=True)
 def evacuation(w: World) -> None:
     """docs/guides/losing-a-hypervisor.md, but the host was only frozen, and its guests run on."""
     cluster, (here, there) = w.cluster, shuffled(w, w.other_hosts)

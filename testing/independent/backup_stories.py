@@ -90,6 +90,52 @@ def joint_snapshots(w: World) -> None:
 
 
 @story_alone(light_load=True)
+def joint_snapshot_fails_whole(w: World) -> None:
+    """One disk's gateway is frozen for longer than the command waits, or its name is taken."""
+    cluster, (here, there) = w.cluster, w.other_hosts
+    disks = [new_machine(w, host) for host in (here, here, there)]
+
+    def attempt(label: str) -> None:
+        names, before = [f"{disk.volume}@{label}" for disk in disks], listed()
+        has_failed = cluster.run("snapshot", "create", *names, "--timeout", "5s").returncode
+        expect(w, listed() == before | set([] if has_failed else names), "snapshots", f"{names} left {listed()}")
+        w.reached["joint snapshots that failed"] += bool(has_failed)
+
+    def listed() -> set[str]:
+        return {f"{it['volume']}@{it['name']}" for it in cluster.json("snapshot", "list")}
+
+    for disk in disks:
+        disk.load()
+    cluster.must("snapshot", "create", taken := f"{disks[1].volume}@taken")
+    attempt("taken")
+    with frozen(w, there.gateway):
+        attempt("late")
+    cluster.must("snapshot", "delete", taken)
+    for disk in disks:
+        finish(w, disk)
+
+
+@story_alone(light_load=True)
+def schedule_spares_an_export(w: World) -> None:
+    cluster, machine, began = w.cluster, busy_machine(w), time.monotonic()
+
+    def ready() -> set[str]:
+        return {f"{it['volume']}@{it['name']}" for it in cluster.json("snapshot", "list") if it["state"] == "ready"}
+
+    cluster.must("snapshot", "schedule", machine.volume, "--every", "60s", "--keep", 1)
+    wait_until(ready, "a scheduled snapshot", 60 + PATIENCE)
+    (first,) = ready()
+    w.record.snapshots[first] = Snapshot(machine.boot_index, began, time.monotonic(), True)
+    cluster.must("volume", "uri", first)
+    wait_until(lambda: ready() - {first}, "its successor", 60 + PATIENCE)
+    time.sleep(10)
+    expect(w, first in ready(), "catalog", f"a schedule has deleted {first}, which is exported")
+    snapshots.read(w, first, DENSE)
+    wait_until(lambda: first not in ready(), "it to be deleted once its export has ended")
+    finish(w, machine)
+
+
+@story_alone(light_load=True)
 def schedules(w: World) -> None:
     """Schedules outlive etcd. Each snapshot replaces the last, and spares the tenant's own, whatever that is called."""
     cluster, machine = w.cluster, busy_machine(w)

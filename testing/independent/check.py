@@ -32,8 +32,10 @@ import redial_stories  # noqa: F401
 import refusal_stories  # noqa: F401
 import space_stories  # noqa: F401
 import stories  # noqa: F401
+import tail_stories  # noqa: F401
 import trust_stories  # noqa: F401
 import upgrade_stories  # noqa: F401
+import upkeep_stories  # noqa: F401
 from cluster import Cluster, Stuck
 from faults import STORIES, NotReached, second_fault
 from judge import judge
@@ -59,6 +61,7 @@ def arguments():
     parser.add_argument("--drives", type=int, default=1, help="in each server")
     parser.add_argument("--drive-size", default="256M")
     parser.add_argument("--drive-kind", choices=["sim", "file"], default="sim", help="a file takes no faults")
+    parser.add_argument("--tears", choices=["dirtily", "cleanly"], default="dirtily", help="as declared, and in cuts")
     parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
     parser.add_argument(
         "--rebuild-grace", default="10m", help="a few seconds mixes rebuilds into every story"
@@ -192,6 +195,7 @@ def main():
     network = Network(options.racks) if options.partitions else None
     shape += network.options() if network else []
     drives = ["--drive-size", options.drive_size, *["--sim-latency", options.flush_time] * (options.drive_kind == "sim")]
+    drives += ["--tears", "cleanly"] * (options.tears == "cleanly")
     settings = ["server.poll=0s", "gateway.poll=0s", "manager.urgent-grace=2s"]
     settings += ["gateway.lanes=2", f"manager.rebuild-grace={options.rebuild_grace}", *options.set]
     methods = ["fua", "barrier"] if options.sync_method == "mixed" else [options.sync_method]

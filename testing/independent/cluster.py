@@ -51,6 +51,7 @@ class Cluster:
     def __init__(self, folder, options, sync_methods, drive_kind, boots=False):
         self.folder = Path(folder) / "cluster"
         self.has_real_drives = drive_kind != "sim"
+        self.cut_options = ["--clean"] * ("cleanly" in options)
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
         self.last_words = []  # Of commands that panicked.
         self.sync_methods, self._editing, self.wants_health = sync_methods, threading.Lock(), False
@@ -176,7 +177,7 @@ class Cluster:
     def power_cut(self, what, seed):
         """Nothing can take a real drive's cache away, so there the processes are only killed."""
         if not self.has_real_drives:
-            result = self.run("local", "power-cut", *what, "--seed", seed)
+            result = self.run("local", "power-cut", *what, "--seed", seed, *self.cut_options)
             if result.returncode:
                 raise Stuck(f"the cut of {what} failed: {result.stderr.strip()}")
             return

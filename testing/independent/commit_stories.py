@@ -10,12 +10,12 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from cluster import wait_until
-from faults import extra_volume, require, restart_gateway, shuffled, story_alone
+from faults import extra_volume, holders, require, restart_gateway, shuffled, story_alone
 from guest import Machine
-from ownership_stories import either_frontend, finish, new_machine, passing_fault
+from ownership_stories import either_frontend, finish, new_machine, passing_fault, run
 from queues import Queue
 from record import BLOCK, NEVER, Request
-from workload import MIB, request
+from workload import DENSE, MIB, request, spread
 from world import World
 
 FRESH_SECONDS = 0.002
@@ -68,6 +68,39 @@ def flush_on_old_word(w: World) -> None:
     for machine in machines:
         finish(w, machine)
     require(w.reached["flushes within 5 ms of an answer"], "this machine is too slow")
+
+
+@story_alone(light_load=True, flush_time="50us", drive_size="64M", set=["gateway.lanes=1"])
+def flush_on_other_groups_word(w: World) -> None:
+    """Two copies of one group stop, after it has saved a write. The lane still hears from its other groups."""
+    cluster, machine = w.cluster, new_machine(w, w.host)
+    cluster.must("balancer", "pause")
+    run(w, machine, writes := spread("write", DENSE.size), [request("flush")])
+    copies, pids = {it.offset: list(holders(w, it)) for it in writes}, cluster.pids()
+    require(all(len(it) == 3 for it in copies.values()), "a group has had a witness")
+
+    def flush_after_a_stop(queue: Queue) -> None:
+        offset, flush = w.random.choice(list(copies)), request("flush")
+        stopped = [pids[server] for server in shuffled(w, copies[offset])[1:]]
+        machine.submit([request("write", offset, BLOCK)], queue)
+        time.sleep(w.random.choice([0, 0.002]))
+        stop_every_thread(stopped)
+        began = time.monotonic()
+        time.sleep(FRESH_SECONDS)
+        machine.boot.requests.append(flush)
+        queue.link.send(flush.id, "flush", 0, 0, data=queue.start(flush))
+        is_answered = select.select([queue.link.socket], [], [], 0.01)[0]
+        if is_answered and time.monotonic() < began + 0.03:  # Any later, the group may have failed over.
+            w.complain("5", f"flush {flush.id} was answered without two copies of the group that it had written to")
+        for pid in stopped:
+            os.kill(pid, SIGCONT)
+        queue.take_answer({flush.id: flush}, queue.link.receive({}))
+
+    with machine.queue() as queue:
+        for _ in range(200):
+            w.do("a flush once the servers are back", flush_after_a_stop, queue)
+            time.sleep(0.05)
+    finish(w, machine)
 
 
 @story_alone(light_load=True, set=["gateway.lanes=1"])

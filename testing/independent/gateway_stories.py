@@ -26,7 +26,9 @@ from faults import (
 from guest import Machine
 from ownership_stories import arrive, boot, boot_after, finish, new_machine, run
 from record import BLOCK, ZEROS
+from vhost_client import Ring
 from workload import DENSE, MIB, Shape, request, spread
+from world import World
 
 
 def spanning_writes(size):
@@ -409,3 +411,13 @@ def snapshots_of_large_trims(w):
             if 0 < zeros < len(reads):
                 w.complain("snapshots", f"{name} has a trim in {zeros} places of {len(reads)}")
     cluster.insist("volume", "delete", "--purge", "v", "--with-snapshots", "--force", done=GONE)
+
+
+@story_alone(light_load=True)
+def long_chains(w: World) -> None:
+    """A vhost-user guest's requests have up to 1,022 segments, which begin at any byte, while its gateway is restarted."""
+    Ring.scatters = True
+    with extra_volume(w, "scattered", 8 * MIB, queues=2, frontend="vhost"):
+        for _ in range(6):
+            time.sleep(2)
+            restart_gateway(w)

@@ -141,6 +141,7 @@ class Keeper(Tenant):
         snapshot = self.snapshots[-1]
         settings = self.settings(snapshot.split("@")[0])
         self.backups.append(Backup(self.store, self.create_backup(snapshot), snapshot, settings))
+        self.cluster.insist("volume", "detach", snapshot, *QUICKLY)  # known-bugs/backups/killed-backup-leaves-its-export
 
     def restore(self, backup: Backup | None = None) -> None:
         if not self.backups:

@@ -8,15 +8,17 @@ import random
 import select
 import socket
 import struct
+from itertools import pairwise
 
 from record import BLOCK, SECTOR
 
 TYPES = {"read": 0, "write": 1, "flush": 4, "identify": 8, "trim": 11, "zero": 13}
 ENTRIES, SLOTS = 128, 42  # A request takes one slot of memory, and up to three of the ring's entries.
 DESCRIPTORS, AVAILABLE, USED, FIRST_SLOT = 0, BLOCK, 2 * BLOCK, 3 * BLOCK
-SLOT_BYTES, STATUS, DATA = BLOCK + (1 << 20), 16, BLOCK  # A slot begins with the request's header.
+STATUS, DATA, TABLE = 16, BLOCK, BLOCK + (1 << 20)  # A slot begins with the request's header.
+SLOT_BYTES = TABLE + 4 * BLOCK
 MEMORY_BYTES, QEMU_ADDRESS = FIRST_SLOT + SLOTS * SLOT_BYTES, 0x7F00_0000_0000
-HAS_NEXT, DEVICE_WRITES = 1, 2
+HAS_NEXT, DEVICE_WRITES, INDIRECT = 1, 2, 4
 
 GET_FEATURES, SET_FEATURES, SET_OWNER, SET_MEMORY = 1, 2, 3, 5
 SET_SIZE, SET_ADDRESSES, SET_BASE, GET_BASE, SET_KICK, SET_CALL = range(8, 14)
@@ -24,9 +26,13 @@ GET_PROTOCOL_FEATURES, SET_PROTOCOL_FEATURES, ENABLE = 15, 16, 18
 FEATURES = 1 << 9 | 1 << 13 | 1 << 14 | 1 << 30 | 1 << 32  # Flush, discard, zeroes, protocol features, version 1
 PROTOCOL_FEATURES = 1 << 0 | 1 << 9  # Several queues, configuration
 
+Buffer = tuple[int, int, int]  # Its address, its length and its flags.
+
 
 class Ring:
     """It outlives its connections. As QEMU does, it describes itself to each and offers nothing again."""
+
+    scatters = False  # Whether every ring cuts its requests' data into hundreds of segments, in an indirect table.
 
     def __init__(self):
         self.file = os.memfd_create("guest")
@@ -44,7 +50,7 @@ class Ring:
         features = self._ask(GET_FEATURES)
         self._say(SET_PROTOCOL_FEATURES, "Q", self._ask(GET_PROTOCOL_FEATURES) & PROTOCOL_FEATURES)
         self._say(SET_OWNER)
-        self._say(SET_FEATURES, "Q", features & FEATURES)
+        self._say(SET_FEATURES, "Q", features & (FEATURES | self.scatters << 28))
         self._say(SET_MEMORY, "IIQQQQ", 1, 0, 0, MEMORY_BYTES, QEMU_ADDRESS, 0, files=[self.file])
         self._say(SET_SIZE, "II", 0, ENTRIES)
         self._say(SET_BASE, "II", 0, self.used.value)
@@ -73,12 +79,24 @@ class Ring:
         self.memory[base + DATA : base + DATA + len(data)] = data
         buffers = [(base, STATUS, HAS_NEXT)]
         buffers += [(base + DATA, len(data), HAS_NEXT | DEVICE_WRITES * is_answer)] if data else []
-        for index, buffer in enumerate([*buffers, (base + STATUS, 1, DEVICE_WRITES)], head):
+        buffers.append((base + STATUS, 1, DEVICE_WRITES))
+        if self.scatters and kind in ("read", "write") and data:
+            buffers = [self._scatter(base + TABLE, *buffers)]
+        for index, buffer in enumerate(buffers, head):
             struct.pack_into("<QIHH", self.memory, DESCRIPTORS + 16 * index, *buffer, index + 1)
         struct.pack_into("<H", self.memory, AVAILABLE + 4 + 2 * (self.offered.value % ENTRIES), head)
         self.waiting[slot] = handle, length if kind == "read" else 0
         self.offered.value += 1
         os.eventfd_write(self.kick, 1)
+
+    def _scatter(self, table: int, header: Buffer, data: Buffer, status: Buffer) -> Buffer:
+        start, length, flags = data
+        segments = min(length, random.choice([253, 254, 255, 256, 600, 1022]))
+        edges = [0, *sorted(random.sample(range(1, length), segments - 1)), length]
+        chain = [header, *((start + at, end - at, flags) for at, end in pairwise(edges)), status]
+        for index, buffer in enumerate(chain):
+            struct.pack_into("<QIHH", self.memory, table + 16 * index, *buffer, index + 1)
+        return table, 16 * len(chain), INDIRECT
 
     def receive(self):
         """Returns the next answer's handle, errno and data. Raises OSError if the gateway goes first."""

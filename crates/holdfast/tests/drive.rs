@@ -104,6 +104,26 @@ fn format_erases_only_a_blank_drive_unless_forced() {
 }
 
 #[test]
+fn a_drive_keeps_its_data_when_it_is_declared_to_tear_otherwise() {
+    let shell = Shell::new();
+    assert_eq!(shell.json("drive format d --size 32M")["tears"], "dirtily");
+    assert_eq!(shell.json("drive format d --force --tears cleanly")["tears"], "cleanly");
+    shell.write_blocks(3);
+    let before = fs::read(shell.drive()).unwrap();
+    assert_eq!(shell.json("drive set d --tears cleanly")[0]["was"], "cleanly");
+    assert!(fs::read(shell.drive()).unwrap() == before, "there was nothing to change");
+    shell.refuses("drive set d --tears neatly", "cleanly");
+    shell.refuses("drive set absent --tears cleanly", "cannot change absent");
+    // Release 3 can open it again once it has no shadows.
+    for (tears, format) in [("dirtily", 12), ("cleanly", 13)] {
+        shell.json(&format!("drive set d --tears {tears}"));
+        let found = shell.json("drive check d");
+        assert_eq!(found["store"]["tears"], tears);
+        assert_eq!([&found["store"]["format"], &found["audit"]["data_blocks"]], [format, 3]);
+    }
+}
+
+#[test]
 fn format_warns_of_a_drive_that_is_too_small_for_service() {
     let shell = Shell::new();
     for (bytes, is_warned) in [((32 << 30) - 4096, true), (32 << 30, false)] {
@@ -194,6 +214,10 @@ fn a_pull_test_spares_data_and_notices_a_lost_write() {
         checked("cat receipts")
     );
     assert_eq!(checked("(cat receipts; head -n 1 receipts)"), checked("cat receipts"));
+    let verdict = || String::from_utf8(checked("cat receipts")).unwrap();
+    assert!(verdict().contains("This cut was clean"));
+    shell.overwrite(2 * BLOCK_BYTES as u64 + 512, &[0; 512]);
+    assert!(verdict().contains("tears dirtily: 1 blocks"));
     let first_write = BLOCK_BYTES as u64;
     fs::File::options()
         .write(true)
@@ -224,7 +248,12 @@ fn no_command_writes_to_a_store_before_it_has_tripped_the_alarm() {
     let held = Mark { is_claim: false, place: 1, address: 1 }.write();
     let holdfast_drive::Operation::Write { block, buffer: held, .. } = held else { unreachable!() };
     let at = block * BLOCK_BYTES as u64;
-    for command in ["adopt d --newest", "format d --force", "pull-test write d --force"] {
+    for command in [
+        "adopt d --newest",
+        "format d --force",
+        "pull-test write d --force",
+        "set d --tears cleanly",
+    ] {
         let shell = Shell::new();
         shell.json("drive format d --size 8M");
         shell.overwrite(at, &held);

@@ -123,6 +123,7 @@ impl Shape {
             drives_per_server,
             drive_bytes: drive_size,
             drives,
+            cut: Default::default(),
             namespaces,
             logs_activity: false,
             options,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Error, Result, ensure};
 use clap::{Args, value_parser};
-use holdfast_sim::{Costs, Fleet, Limping, StaggeredCut};
+use holdfast_sim::{Costs, Fleet, Hints, Limping, Peak, Spread, StaggeredCut};
 
 const RACK_BUDGET: Duration = Duration::from_millis(500);
 /// What a server that falls silent may cost a guest. One that limps must cost no more.
@@ -36,6 +36,18 @@ pub struct SimulateFleet {
     /// Count the messages of a moment at peak load, with a flush every 5 ms on every volume, and cut no power.
     #[arg(long, conflicts_with = "limps")]
     peak: bool,
+    /// Each volume names its hypervisor as it is created.
+    #[arg(long, requires = "peak")]
+    hints: bool,
+    /// This share of the volumes is attached to another hypervisor than the one that it named.
+    #[arg(long, requires = "hints", default_value_t = 0, value_name = "PERCENT")]
+    migrated: usize,
+    /// Each hypervisor gets all its volumes before the next gets any.
+    #[arg(long, requires = "hints")]
+    one_after_another: bool,
+    /// Between any two processes.
+    #[arg(long, requires = "peak", default_value = "100us", value_parser = humantime::parse_duration)]
+    round_trip: Duration,
     /// Drives take no time, where they would take 0.5 to 4 ms to flush.
     #[arg(long)]
     instant_drives: bool,
@@ -77,7 +89,9 @@ impl SimulateFleet {
         };
         let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
         if self.peak {
-            return peak(fleet, &mut tell, json);
+            let Self { migrated: percent_migrated, one_after_another, round_trip, .. } = self;
+            let hints = self.hints.then_some(Hints { percent_migrated, one_after_another });
+            return peak(fleet, Peak { hints, round_trip }, &mut tell, json);
         }
         if self.limps { limp(fleet, &mut tell, json) } else { cut_power(fleet, &mut tell, json) }
     }
@@ -107,12 +121,20 @@ fn cut_power(fleet: Fleet, tell: &mut dyn FnMut(&Costs), json: bool) -> Result<(
     hold_to("the longest wait after a rack's cut", report.rack_cut_wait, RACK_BUDGET)
 }
 
-fn peak(fleet: Fleet, tell: &mut dyn FnMut(&Costs), json: bool) -> Result<()> {
-    let costs = fleet.simulate_peak(tell).map_err(Error::msg)?;
-    if !json {
-        let (commit, flush) = (costs.replication_for_a_commit(), costs.checks_for_an_empty_flush());
-        println!("A commit took {commit:.2} messages, and an empty flush {flush:.2}.");
+fn peak(fleet: Fleet, peak: Peak, tell: &mut dyn FnMut(&Costs), json: bool) -> Result<()> {
+    let (costs, spread) = fleet.simulate_peak(peak, tell).map_err(Error::msg)?;
+    if json {
+        println!("{}", serde_json::json!({"fleet": fleet, "spread": spread}));
+        return Ok(());
     }
+    let (commit, flush) = (costs.replication_for_a_commit(), costs.checks_for_an_empty_flush());
+    let Spread { fullest_drive, volumes_of_a_server: (mean, most), .. } = spread;
+    println!(
+        "A commit took {commit:.2} messages, and an empty flush {flush:.2}. There were {} commits and \
+         {} flushes.\nThe fullest drive has {fullest_drive:.3} of the mean. A server has a part of \
+         {mean:.0} volumes, and at most of {most}, or of {} of one gateway's.",
+        costs.writes, costs.flushes, spread.most_of_a_gateway_on_a_server
+    );
     Ok(())
 }
 

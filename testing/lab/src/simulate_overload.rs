@@ -1,5 +1,6 @@
 //! `holdfast-lab simulate-overload`. Invariant: it succeeds only if every promise was kept, and every guest answered.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Error, Result, ensure};
@@ -8,16 +9,15 @@ use holdfast_sim::{Capacity, Congested, Congestion, Costs, Fleet};
 
 use crate::simulate_fleet::print_costs;
 
-/// As at Harrowgate.
-const VOLUMES_FOR_EACH_GATEWAY: usize = 133;
-
 #[derive(Args)]
 pub struct SimulateOverload {
-    /// Each has a gateway beside it, with 133 volumes.
+    /// Each has a gateway beside it.
     #[arg(long, default_value_t = 24, value_parser = value_parser!(u16).range(3..))]
     servers: u16,
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     drives_per_server: u16,
+    #[arg(long, default_value_t = 133, value_parser = value_parser!(u16).range(2..))]
+    volumes_per_gateway: u16,
     /// Of one queue that all traffic shares.
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     megabits: Option<u64>,
@@ -36,6 +36,21 @@ pub struct SimulateOverload {
     /// The share of packets that is lost besides.
     #[arg(long, default_value_t = 0.0)]
     loss: f64,
+    /// Of the empty network.
+    #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
+    round_trip: Duration,
+    /// The share of the time for which a process has no core.
+    #[arg(long, default_value_t = 0.0)]
+    stolen: f64,
+    /// So many machines have half the speed, and stop for 50 to 300 ms in a third of the time.
+    #[arg(long, default_value_t = 0)]
+    starved_machines: usize,
+    /// What a shard or a lane computes for each message.
+    #[arg(long, default_value = "0us", value_parser = humantime::parse_duration)]
+    for_each_message: Duration,
+    /// What each drive does in a second.
+    #[arg(long)]
+    drive_requests: Option<NonZeroU32>,
     /// Commits offered in each second.
     #[arg(long, default_value_t = 25_000, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
@@ -47,6 +62,9 @@ pub struct SimulateOverload {
     /// Cut one server's power half way through.
     #[arg(long)]
     cut_a_server: bool,
+    /// Begin the load as the site returns from a power cut, with one server limping and 1% of the drives dead.
+    #[arg(long)]
+    site_returns: bool,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -59,7 +77,7 @@ impl SimulateOverload {
             servers,
             drives: self.drives_per_server,
             gateways: servers,
-            volumes: servers * VOLUMES_FOR_EACH_GATEWAY,
+            volumes: servers * usize::from(self.volumes_per_gateway),
             going_dark: Duration::ZERO,
             copysets: None,
             fewest_groups_per_volume: None,
@@ -77,6 +95,12 @@ impl SimulateOverload {
             }),
             slow_rack: self.slow_rack_megabits.map(of_bytes),
             loss: self.loss,
+            round_trip: self.round_trip,
+            stolen: self.stolen,
+            starved_machines: self.starved_machines,
+            for_each_message: self.for_each_message,
+            drive_requests: self.drive_requests,
+            site_returns: self.site_returns,
             commits: self.rate,
             lasts: self.duration,
             cuts_a_server: self.cut_a_server,
@@ -87,6 +111,11 @@ impl SimulateOverload {
         let outcome = fleet.simulate_congestion(congestion, tell).map_err(Error::msg)?;
         print_outcome(&outcome);
         ensure!(outcome.gateways_stuck == 0, "{} gateways never answered", outcome.gateways_stuck);
+        ensure!(
+            outcome.groups_not_serving == 0,
+            "{} groups do not serve",
+            outcome.groups_not_serving
+        );
         Ok(())
     }
 }
@@ -102,6 +131,13 @@ fn print_outcome(it: &Congested) {
         load.connections_broken,
         load.managers_time.as_secs_f64() / load.seconds / 3.0 * 100.0
     );
+    println!(
+        "Waits: p50 {:.1?}, p90 {:.1?}, p99 {:.1?}; longest stall {:.2?}; the last visitor's first commit {:.1?}",
+        it.waits[0], it.waits[1], it.waits[2], it.longest_stall, it.visitors_commit
+    );
+    if it.groups_struck > 0 {
+        println!("The dead drives were in {} groups.", it.groups_struck);
+    }
     if let Some((goodput, least)) = it.goodput.zip(it.least_drain) {
         println!(
             "Goodput: {:.0}% of the wire. The unanswered writes needed {least:.1?} of it.",

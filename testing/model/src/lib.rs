@@ -9,6 +9,7 @@
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
 //! and [`witnesses`], [`catch_up`], [`erasure`], [`proofs`], [`tails`], [`undo`], [`quorums`], [`splits`], [`starts`], [`answers`] and [`councils`] to
 //! models of their own. So is [`attachments`], which alone takes some of its steps from the product.
+//! [`word`] judges what a flush may borrow from other groups.
 //! [`seals`] and [`shadows`] judge a drive's last write, [`marks`] a group that has gone back, and
 //! [`planned`] changes of members and of the lead that need no peering.
 //! [`pools`] and [`moves`] judge two designs that are not built.
@@ -36,6 +37,7 @@ mod steps;
 pub mod tails;
 pub mod undo;
 pub mod witnesses;
+pub mod word;
 mod writing;
 
 use std::hash::Hash;

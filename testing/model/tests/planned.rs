@@ -78,6 +78,5 @@ fails! {
     fails_if_a_late_handover_is_taken: HandoverNeedsThePromise within HANDOVER;
     fails_if_a_handover_overtakes_a_write: HandoverNeedsEveryOperation within TWO_WRITES;
     fails_if_the_heir_writes_at_once: HeirWaitsToWrite within TWO_WRITES;
-    fails_if_the_heir_reports_at_once: HeirWaitsToReport within TWO_WRITES;
-    fails_if_queued_writes_count_as_sent: QueuedWritesAreSentAgain within TWO_WRITES;
+    fails_if_queued_writes_count_as_sent: UnsavedWritesAreSentAgain within TWO_WRITES;
 }

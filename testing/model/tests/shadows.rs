@@ -19,9 +19,19 @@ fn outcomes(proofs: &[Proof], cut: Cut, without: &[Rule]) -> Outcomes {
 
 /// Each bound is so many batches, cuts and harms.
 fn within(bounds: &[(u8, u8, u8)], proofs: &[Proof], cut: Cut, without: &[Rule]) -> Outcomes {
+    with_places(2, bounds, proofs, cut, without)
+}
+
+fn with_places(
+    places: u8,
+    bounds: &[(u8, u8, u8)],
+    proofs: &[Proof],
+    cut: Cut,
+    without: &[Rule],
+) -> Outcomes {
     let search = |&(batches, cuts, harms)| {
         let (proofs, without) = (proofs.into(), without.into());
-        shadows::Shadows { without, proofs, cut, batches, cuts, harms }.outcomes()
+        shadows::Shadows { without, proofs, places, cut, batches, cuts, harms }.outcomes()
     };
     bounds.iter().flat_map(search).collect()
 }
@@ -92,6 +102,28 @@ fn nor_does_it_in_longer_histories() {
     assert_eq!(weaker_than_seals(&shadows, &seals), [ONE_IGNORED_BARRIER].into());
 }
 
+fn overlapping_shadows_are_as_safe(bounds: &[(u8, u8, u8)], cut: Cut) {
+    let (seals, shadows) =
+        (outcomes(&[Seals], cut, &[]), with_places(3, bounds, &[Shadows], cut, &[]));
+    assert_eq!(weaker_than_seals(&shadows, &seals), [ONE_IGNORED_BARRIER].into());
+    assert_eq!(after_cuts_alone(&shadows, true), [Has]);
+    let of_unreported = if cut == Clean { &[Has, Lacks][..] } else { &[Has, Doubts, Lacks] };
+    assert_eq!(after_cuts_alone(&shadows, false), of_unreported);
+}
+
+#[test]
+fn nor_does_it_if_shadows_overlap() {
+    for cut in [Clean, Dirty] {
+        overlapping_shadows_are_as_safe(&[(3, 1, 0), (2, 1, 2)], cut);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_if_they_overlap_and_go_round_their_places() {
+    overlapping_shadows_are_as_safe(&[(4, 1, 0), (2, 2, 0), (3, 1, 1)], Clean);
+}
+
 #[test]
 fn in_any_mix_of_drives_no_saved_write_goes_back_unless_two_are_faulty_and_one_lies() {
     let kinds = [(Seals, Dirty), (Shadows, Clean), (Shadows, Dirty)];
@@ -123,9 +155,10 @@ fn clean_cuts_leave_no_doubt_even_in_a_recovery_or_a_switch() {
 }
 
 #[test]
-fn without_any_of_five_rules_a_write_is_forgotten_for_fewer_faults() {
+fn without_any_of_six_rules_a_write_is_forgotten_for_fewer_faults() {
     let seals = outcomes(&[Seals], Dirty, &[]);
     let rules = [
+        ShadowWaitsForEarlierBatches,
         PlacesTakeTurns,
         LargeBatchIsSealed,
         GarbledShadowIsDoubted,
@@ -140,8 +173,8 @@ fn without_any_of_five_rules_a_write_is_forgotten_for_fewer_faults() {
 
 #[test]
 fn without_either_of_the_others_a_clean_cut_costs_the_block_beneath() {
-    for rule in [ShadowWaitsForEarlierBatches, RepairsGoFirst] {
-        let outcomes = within(&[(2, 2, 0)], &[Shadows], Clean, &[rule]);
+    for (rule, places) in [(StampsSealOnlyWhatIsDurable, 3), (RepairsGoFirst, 2)] {
+        let outcomes = with_places(places, &[(2, 2, 0)], &[Shadows], Clean, &[rule]);
         assert!(after_cuts_alone(&outcomes, false).contains(&HasLost), "{rule:?}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_sim::{Costs, Fleet};
+use holdfast_sim::{Costs, Fleet, Hints, Peak};
 
 fn small_fleet() -> Fleet {
     Fleet {
@@ -58,7 +58,7 @@ fn at_peak_a_commit_takes_six_messages_and_an_empty_flush_at_most_3_6() {
         copysets: Some(30),
         ..small_fleet()
     };
-    let costs = fleet.simulate_peak(&mut |_| {}).unwrap();
+    let (costs, _) = fleet.simulate_peak(Peak::default(), &mut |_| {}).unwrap();
     assert!((5.8..6.1).contains(&costs.replication_for_a_commit()), "{costs:?}");
     assert!((1.9..=3.6).contains(&costs.checks_for_an_empty_flush()), "{costs:?}");
 }
@@ -127,4 +127,27 @@ fn a_slow_machine_stays_through_jitter_and_is_left_out_when_it_cannot_keep_up() 
     let [carried, too_much] = fleet.simulate_uneven().unwrap();
     assert_eq!(carried.changes, 0);
     assert!(too_much.changes >= 36 && too_much.copies_let_back <= 36, "{too_much:?}");
+}
+
+/// As in the full fleet, a gateway has 40 volumes, and few of its 160 groups meet on three shards by chance.
+#[test]
+fn one_check_serves_the_empty_flushes_of_a_hypervisors_volumes() {
+    let fleet = Fleet {
+        racks: 15,
+        servers: 60,
+        drives: 3,
+        gateways: 25,
+        volumes: 1000,
+        instant_drives: true,
+        groups_per_volume: Some(4),
+        copysets: Some(180),
+        ..small_fleet()
+    };
+    for (percent_migrated, most) in [(0, 0.5), (20, 1.2)] {
+        let hints = Some(Hints { percent_migrated, ..Hints::default() });
+        let (costs, _) =
+            fleet.simulate_peak(Peak { hints, ..Peak::default() }, &mut |_| {}).unwrap();
+        println!("{percent_migrated}%: {}", costs.checks_for_an_empty_flush());
+        assert!(costs.checks_for_an_empty_flush() <= most && costs.flushes > 19_000, "{costs:?}");
+    }
 }

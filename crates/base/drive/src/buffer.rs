@@ -1,5 +1,7 @@
 //! Invariant: a [`Buffer`] is a whole number of blocks, aligned as O_DIRECT requires.
 
+use std::cell::RefCell;
+use std::mem;
 use std::ops::{Deref, DerefMut};
 
 use holdfast_block::BLOCK_BYTES;
@@ -13,14 +15,41 @@ struct Page([u8; BLOCK_BYTES]);
 #[derive(Clone, Default)]
 pub struct Buffer(Vec<Page>);
 
+/// Enough for the lone writes that a thread's drives have under way.
+const MOST_SPARE: usize = 64;
+
+thread_local! {
+    /// Empty, each with room for one block, as a commit needs three times on each drive. Allocators are
+    /// slow to align memory, and the last that was freed is still in the cache.
+    static SPARE: RefCell<Vec<Vec<Page>>> = const { RefCell::new(Vec::new()) };
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if self.0.capacity() == 1 {
+            self.0.clear();
+            // It fails only as the thread ends.
+            _ = SPARE.try_with(|spare| {
+                let mut spare = spare.borrow_mut();
+                if spare.len() < MOST_SPARE {
+                    spare.push(mem::take(&mut self.0));
+                }
+            });
+        }
+    }
+}
+
 impl Buffer {
     pub fn zeroed(blocks: usize) -> Self {
-        Self(vec![Page([0; BLOCK_BYTES]); blocks])
+        let mut buffer = Self::with_capacity(blocks);
+        buffer.resize(blocks);
+        buffer
     }
 
     /// Empty, with room to grow to `blocks` without moving.
     pub fn with_capacity(blocks: usize) -> Self {
-        Self(Vec::with_capacity(blocks))
+        let spare = (blocks == 1).then(|| SPARE.with_borrow_mut(Vec::pop)).flatten();
+        Self(spare.unwrap_or_else(|| Vec::with_capacity(blocks)))
     }
 
     /// A copy of `bytes`, padded with zeros to a whole block.
@@ -33,17 +62,33 @@ impl Buffer {
     /// Adds a copy of `bytes`, padded with zeros to a whole block. Nothing is written twice.
     pub fn append(&mut self, bytes: &[u8]) {
         let (whole, rest) = bytes.as_chunks::<BLOCK_BYTES>();
-        self.0.extend(whole.iter().map(|block| Page(*block)));
+        self.append_blocks(whole);
         if !rest.is_empty() {
-            let mut last = Page([0; BLOCK_BYTES]);
-            last.0[..rest.len()].copy_from_slice(rest);
-            self.0.push(last);
+            let last = self.blocks();
+            self.resize(last + 1);
+            self.block_mut(last)[..rest.len()].copy_from_slice(rest);
+        }
+    }
+
+    /// In one copy. Pushing a page would first copy it to an aligned place on the stack.
+    #[allow(unsafe_code)]
+    fn append_blocks(&mut self, blocks: &[[u8; BLOCK_BYTES]]) {
+        self.0.reserve(blocks.len());
+        let end = self.0.spare_capacity_mut().as_mut_ptr().cast::<[u8; BLOCK_BYTES]>();
+        // SAFETY: the room has just been reserved, `blocks` cannot lie in it, and any bytes are a page.
+        unsafe {
+            end.copy_from_nonoverlapping(blocks.as_ptr(), blocks.len());
+            self.0.set_len(self.0.len() + blocks.len());
         }
     }
 
     /// Keeps the memory for reuse. Only blocks that are added get zeroed.
     pub fn resize(&mut self, blocks: usize) {
-        self.0.resize_with(blocks, || Page([0; BLOCK_BYTES]));
+        self.0.truncate(blocks);
+        self.0.reserve(blocks - self.blocks());
+        while self.blocks() < blocks {
+            self.append_blocks(&[[0; BLOCK_BYTES]]);
+        }
     }
 
     pub fn blocks(&self) -> usize {
@@ -105,5 +150,16 @@ mod tests {
         buffer.resize(3);
         assert_eq!((buffer.blocks(), buffer.block(0)[0], buffer.block(1)[0]), (3, 7, 0));
         assert!(Buffer::with_capacity(5).capacity() >= 5);
+    }
+
+    #[test]
+    fn a_block_that_is_used_again_shows_nothing_of_its_past() {
+        let place = Buffer::copy_of(&[7; BLOCK_BYTES]).as_ptr();
+        let again = Buffer::copy_of(&[9]);
+        assert_eq!((again.as_ptr(), &again[..2], again[BLOCK_BYTES - 1]), (place, &[9, 0][..], 0));
+        drop(again);
+        assert_eq!(Buffer::zeroed(1)[..], [0; BLOCK_BYTES]);
+        drop(vec![Buffer::zeroed(1); 2 * MOST_SPARE]);
+        assert_eq!(SPARE.with_borrow(Vec::len), MOST_SPARE);
     }
 }

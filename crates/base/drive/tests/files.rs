@@ -275,7 +275,7 @@ fn the_cache_survives_kills_and_not_a_cut() {
         run_and_die(&path, [write(0, 1, false), Operation::Barrier, write(1, 2, false)]);
         run_and_die(&path, [write(1, 3, false), write(2, 4, false), write(2, 5, true)]);
         assert_eq!(fs::read(&path).unwrap()[BLOCK_BYTES], 3);
-        let cut = sim::power_cut(&path, seed).unwrap();
+        let cut = sim::power_cut(&path, sim::Cut::Dirty, seed).unwrap();
         report += cut;
         let image = fs::read(&path).unwrap();
         assert!(image[..BLOCK_BYTES] == [1; BLOCK_BYTES]);
@@ -283,7 +283,7 @@ fn the_cache_survives_kills_and_not_a_cut() {
         seen.extend((cut.torn + cut.unreadable == 0).then_some(image[BLOCK_BYTES]));
         let outcome = execute(&mut *open(&path, SIM).unwrap(), &mut Time(0), read(0, 3));
         assert_eq!(outcome.is_err(), cut.unreadable > 0);
-        assert_eq!(sim::power_cut(&path, seed).unwrap(), CutReport::default());
+        assert_eq!(sim::power_cut(&path, sim::Cut::Dirty, seed).unwrap(), CutReport::default());
     }
     assert_eq!(seen, [0, 2, 3].into());
     assert!(report.kept > 0 && report.dropped > 0 && report.torn > 0 && report.unreadable > 0);
@@ -297,7 +297,7 @@ fn a_full_cache_writes_back_its_oldest_blocks() {
         Operation::Write { block: 1, buffer, fua: false }
     };
     run_and_die(&path, [write(0, 9, false)].into_iter().chain((1..=6).map(fill)));
-    let report = sim::power_cut(&path, 1).unwrap();
+    let report = sim::power_cut(&path, sim::Cut::Dirty, 1).unwrap();
     assert!((4..=5).contains(&(report.kept + report.dropped + report.torn)));
     assert_eq!(fs::read(&path).unwrap()[0], 9);
 }
@@ -313,7 +313,8 @@ fn a_long_write_is_undone_in_the_right_places_even_where_the_log_wraps() {
         };
         let earlier = (1..=4).flat_map(|byte| [fill(byte, 2045), Operation::Barrier]);
         run_and_die(&path, earlier.chain([fill(9, 40)]));
-        let CutReport { dropped, unreadable, .. } = sim::power_cut(&path, seed).unwrap();
+        let CutReport { dropped, unreadable, .. } =
+            sim::power_cut(&path, sim::Cut::Dirty, seed).unwrap();
         if (dropped, unreadable) == (1, 0) {
             assert!(fs::read(&path).unwrap()[..2045 * BLOCK_BYTES] == vec![4; 2045 * BLOCK_BYTES]);
             reverted += 1;
@@ -333,7 +334,7 @@ fn a_record_that_a_kill_left_half_written_undoes_nothing() {
     let mut bytes = fs::read(&log).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(&log, bytes).unwrap();
-    assert_eq!(sim::power_cut(&path, 1).unwrap(), CutReport::default());
+    assert_eq!(sim::power_cut(&path, sim::Cut::Dirty, 1).unwrap(), CutReport::default());
 }
 
 #[test]
@@ -342,7 +343,7 @@ fn a_replaced_drive_file_is_not_touched_by_the_old_cache() {
         let (_directory, path) = drive_file(SIM);
         run_and_die(&path, [write(0, 1, false), Operation::Barrier, write(0, 2, false)]);
         fs::write(&path, vec![replacement; 2 * BLOCK_BYTES]).unwrap();
-        assert_eq!(sim::power_cut(&path, seed).unwrap(), CutReport::default());
+        assert_eq!(sim::power_cut(&path, sim::Cut::Dirty, seed).unwrap(), CutReport::default());
         assert!(fs::read(&path).unwrap().iter().all(|byte| *byte == replacement));
     }
 }

@@ -16,6 +16,12 @@ pub struct GatewayId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RackId(pub u64);
 
+/// Stands for a pool's name. A pool is a set of drives that share no group with any others.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct PoolId(pub u32);
+
 /// A manager's position in the cluster file's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ManagerId(pub u16);
@@ -29,6 +35,19 @@ impl ServerId {
 impl RackId {
     pub fn named(name: &str) -> Self {
         Self(XxHash3_64::oneshot(name.as_bytes()))
+    }
+}
+
+impl PoolId {
+    /// That of every drive which was formatted without a pool.
+    pub const DEFAULT: Self = Self(0);
+    pub const DEFAULT_NAME: &str = "default";
+
+    pub fn named(name: &str) -> Self {
+        match name {
+            "" | Self::DEFAULT_NAME => Self::DEFAULT,
+            _ => Self((XxHash3_64::oneshot(name.as_bytes()) as u32).max(1)),
+        }
     }
 }
 

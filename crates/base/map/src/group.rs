@@ -1,6 +1,6 @@
 //! Which drives hold a group, and which of them count.
 //!
-//! Invariant: every change to a [`GroupRecord`] raises `config` by one and is a compare-and-swap
+//! Invariant: every change to a [`GroupRecord`] raises `config` or `advice`, and is a compare-and-swap
 //! in etcd. The counted members include the primary, and no proposal is accepted unless they
 //! [suffice](GroupRecord::suffices), together with any members that are witnesses.
 
@@ -11,7 +11,9 @@ use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use holdfast_format::{Since, Until};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Start, Term, Witness};
+use crate::{
+    AcceptedLoss, Dropped, MapVersion, Overruled, PoolId, RackId, ShardId, Start, Term, Witness,
+};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -26,6 +28,10 @@ pub struct GroupRecord {
     /// moved from another that a second map founded with the same id.
     pub origin: u32,
     pub config: u32,
+    /// How many changes have been [only advice](Self::differs_only_in_advice), and so have left `config` alone.
+    pub advice: Since<4, u32>,
+    /// The last config that was [planned](crate::Step), so that the epoch before it may have gone on.
+    pub planned: Since<4, u32>,
     pub primary: DriveId,
     /// Three, or more while a copy moves. The first leads whenever it is counted and healthy.
     pub members: Vec<Member>,
@@ -84,9 +90,11 @@ pub struct GroupRecord {
     /// their copies. A move back to one of those may read nothing. Managers keep this up to date while a block is lost.
     /// Only a full list can lack one, so it is refilled with any drive that may have a copy, until none is left out.
     pub let_go: Vec<DriveId>,
+    /// That of every drive that it is given. It changes only if that pool is deleted, while the group is empty.
+    pub pool: Since<4, PoolId>,
 }
 
-/// One member takes another's place. `from` stays counted until the group serves with `to`.
+/// One member takes another's place. `from` stays counted until the group serves with `to`, and a member until it can be spared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relocation {
     pub from: DriveId,
@@ -122,7 +130,7 @@ impl Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub group: GroupId,
-    /// The config that the proposer judged. The proposal is void in any other.
+    /// The config that the proposer judged. The proposal is void in any other, but outlasts advice.
     pub config: u32,
     pub primary: DriveId,
     pub counted: Vec<DriveId>,
@@ -153,6 +161,8 @@ impl GroupRecord {
             id,
             origin: (drives.iter().fold(1, mix) >> 32) as u32,
             config: 1,
+            advice: Since::default(),
+            planned: Since::default(),
             primary: drives[0].0,
             members,
             history_from: 1,
@@ -176,6 +186,7 @@ impl GroupRecord {
             lost: None,
             overruled: Vec::new(),
             let_go: Vec::new(),
+            pool: Since::default(),
         }
     }
 
@@ -325,7 +336,7 @@ pub struct Route {
     pub record: GroupRecord,
     /// One for each of [`GroupRecord::drives`].
     pub sites: Vec<Site>,
-    /// Rises whenever a site changes. It only orders routes of the same config.
+    /// Rises with [advice and with a site's change](GroupRecord::sites_revision). It only orders routes of the same config.
     pub sites_revision: u64,
     /// Of the map that it was taken from. A drive that acts on the route can then expose an older map,
     /// or a fork, even if it had the route from a peer.

@@ -43,9 +43,8 @@ impl GroupRecord {
     ///
     /// Any of them may have been saved. A drive learns that afterwards, and a power cut can come first.
     pub fn has_overruled(&self, drive: DriveId, head: Version, settled_under: u32) -> bool {
-        let is_newer = |it: &Overruled| {
-            head > it.went_on_from && head.epoch.config.max(settled_under) < it.config
-        };
+        let is_newer =
+            |it: &Overruled| head > it.went_on_from && head.config().max(settled_under) < it.config;
         !self.awaits(drive) && self.overruled.iter().any(|it| it.drive == drive && is_newer(it))
     }
 }

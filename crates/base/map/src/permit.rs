@@ -34,7 +34,7 @@ impl Permit {
 }
 
 /// One group's share of a volume's objects. Without it, every group could be given all of them.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stripe {
     place: usize,
     among: usize,
@@ -42,7 +42,7 @@ pub struct Stripe {
 
 impl Stripe {
     pub fn has(self, object_index: u32) -> bool {
-        object_index as usize % self.among == self.place
+        (object_index as usize).checked_rem(self.among) == Some(self.place)
     }
 
     pub(crate) fn first_object(self) -> u64 {

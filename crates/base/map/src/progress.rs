@@ -63,16 +63,20 @@ impl ProgressMarks {
         some
     }
 
+    pub fn has_the_groups_of(&self, other: &Self) -> bool {
+        self.0.keys().eq(other.0.keys())
+    }
+
     pub fn retain(&mut self, mut keeps: impl FnMut(GroupId) -> bool) {
         self.0.retain(|history, _| keeps(history.group));
     }
 
     fn raise_in(&mut self, history: History, saved: Version) -> bool {
-        let rises = saved > self.0.get(&history).copied().unwrap_or_default();
-        if rises {
-            self.0.insert(history, saved);
+        if saved == Version::ZERO {
+            return false;
         }
-        rises
+        let mark = self.0.entry(history).or_default();
+        std::mem::replace(mark, saved.max(*mark)) < saved
     }
 }
 

@@ -85,7 +85,14 @@ impl Inbox {
         self.peek(length)?;
         self.filled -= length;
         self.wanted = 0;
-        Some(self.buffer.split_to(length).freeze())
+        let taken = self.buffer.split_to(length).freeze();
+        if length + REQUEST_HEADER_BYTES > INBOX_BYTES {
+            // The few bytes that follow would keep its whole buffer for as long as the connection idles.
+            let mut rest = BytesMut::with_capacity(self.filled.max(REQUEST_HEADER_BYTES));
+            rest.extend_from_slice(&self.buffer[..self.filled]);
+            self.buffer = rest;
+        }
+        Some(taken)
     }
 
     /// Drops up to `length` bytes and says how many it dropped.
@@ -169,5 +176,26 @@ impl Outbox {
             }
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_inbox_keeps_no_part_of_a_large_messages_buffer() {
+        for following in [0, 5, REQUEST_HEADER_BYTES] {
+            let (mut inbox, length) = (Inbox::default(), 2 * INBOX_BYTES);
+            assert_eq!(inbox.peek(length), None);
+            let room = inbox.room();
+            room[..length].fill(1);
+            room[length..][..following].fill(2);
+            inbox.received(length + following);
+            let message = inbox.take(length).unwrap();
+            assert!(message.is_unique() && message.iter().all(|&it| it == 1));
+            assert_eq!(inbox.peek(following), Some(&vec![2; following][..]));
+            assert!(inbox.room().len() <= INBOX_BYTES);
+        }
     }
 }

@@ -11,7 +11,8 @@ use crate::cost_of;
 
 /// How often the earned rate is brought up to date.
 const PERIOD: Duration = Duration::from_millis(250);
-/// Rates are in cost for each second. Anybody has this one: five small requests.
+/// Rates are in cost for each second. Anybody has this one, of five small requests, but not beside a
+/// queue: a lane's volumes together could fill a network with it.
 const LEAST_RATE: f32 = 5.0 * cost_of(1) as f32;
 const MOST_EARNED: f32 = 5000.0 * cost_of(1) as f32;
 /// A sender may use this many times its earned rate, so that it can make up for a stall.
@@ -44,7 +45,7 @@ impl Allowance {
             self.end_period(now);
         }
         let span = now - std::mem::replace(&mut self.drawn_at, now);
-        let rate = LEAST_RATE + HEADROOM * self.earned;
+        let rate = if meets_queue { 0.0 } else { LEAST_RATE } + HEADROOM * self.earned;
         self.credit =
             (self.credit + rate * span.as_secs_f32()).min(LEAST_SAVED + rate * SECONDS_SAVED);
         let is_covered = cost as f32 <= self.credit;

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 
+use crate::distance::{Distance, Finding};
 use crate::{Quickest, Terms, Turn, Window};
 
 /// A full funnel from which nothing returns lets one more message out after twice the last delay, and at least this.
 const SOONEST_SCOUT: Duration = Duration::from_micros(500);
-/// No path in a data centre is longer. So a queue that never drains is not taken for distance.
-pub const LONGEST_PATH: Duration = Duration::from_millis(20);
+const FORGET_AFTER: Duration = Duration::from_secs(1);
 
 /// A message's place in the order of leaving. Give it to [`Funnel::finish`], [`Funnel::pass`] or [`Funnel::cancel`].
 #[must_use]
@@ -33,10 +33,20 @@ pub struct Funnel {
     taken: u64,
     /// The highest number that has been answered.
     answered: u64,
-    distance: Quickest,
+    quickest: Quickest,
+    distance: Distance,
+    /// The mean of the last few answers that were not overtaken.
+    delay: Duration,
     /// When a message last left or was answered, and how long after that a full funnel lets the next out.
     moved_at: Time,
     patience: Duration,
+}
+
+impl Rank {
+    /// It has turned out to cost only this much.
+    pub fn refund(&mut self, cost: u32) {
+        self.cost = self.cost.min(cost);
+    }
 }
 
 impl Funnel {
@@ -46,7 +56,9 @@ impl Funnel {
             turns: VecDeque::new(),
             taken: 0,
             answered: 0,
-            distance: Quickest::default(),
+            quickest: Quickest::default(),
+            distance: Distance::default(),
+            delay: Duration::ZERO,
             moved_at: Time(0),
             patience: SOONEST_SCOUT,
         }
@@ -54,6 +66,21 @@ impl Funnel {
 
     pub fn window(&self) -> &Window {
         &self.window
+    }
+
+    /// What even the quickest answers take at present.
+    pub fn delay(&self, now: Time) -> Duration {
+        if now - self.moved_at < FORGET_AFTER { self.delay } else { Duration::ZERO }
+    }
+
+    /// What answers may take, if that delay is the path's own and no queue. With less it would be slow to widen.
+    pub fn far(&self) -> Option<Duration> {
+        self.distance.known().map(|it| it * 2)
+    }
+
+    /// It grows ahead of the need, so it would otherwise take several round trips to hold anything back.
+    pub fn halve_what_is_used(&mut self) {
+        self.window.narrow_to(self.window.in_flight() / 2);
     }
 
     /// All that it holds may be waiting for one dead receiver, and only a later message can show that.
@@ -111,13 +138,24 @@ impl Funnel {
         true
     }
 
-    /// It `took` so long on its way there and back. The terms allow a delay beyond the path's own.
-    pub fn finish(&mut self, now: Time, rank: Rank, took: Duration, terms: Terms) {
-        let sent = (rank.taken_at, rank.cost);
-        if self.pass(now, rank) {
-            let allowed = terms.allowed + self.distance.note(now, took).min(LONGEST_PATH);
-            self.window.learn(now, sent, took, Terms { allowed, ..terms });
+    /// It `took` so long on its way there and back. The terms allow nothing for the path: senders that
+    /// measured it differently would get very different shares.
+    /// Returns whether no later one has been answered.
+    pub fn finish(&mut self, now: Time, rank: Rank, took: Duration, terms: Terms) -> bool {
+        let (sent, was_full) = ((rank.taken_at, rank.cost), self.window.is_full());
+        self.distance.note_answer(took);
+        if !self.pass(now, rank) {
+            return false;
         }
+        self.delay = if self.delay.is_zero() { took } else { (self.delay * 3 + took) / 4 };
+        let (quickest, width) = (self.quickest.note(now, took), self.window.size());
+        let allowed = terms.allowed;
+        let (delay, is_narrow) = (self.delay, self.window.is_narrow());
+        self.distance
+            .consider(now, Finding { delay, quickest, allowed, width, is_narrow, was_full });
+        let allowed = self.far().unwrap_or(allowed);
+        self.window.learn(now, sent, took, Terms { allowed, ..terms });
+        true
     }
 }
 
@@ -141,19 +179,35 @@ mod tests {
             funnel.finish(now + MS, ranks.pop().unwrap(), MS * 50, TERMS);
             assert_eq!(funnel.window().in_flight(), 0);
             now = now + MS * 900;
-            ranks.into_iter().for_each(|it| funnel.finish(now, it, MS * 900, TERMS));
+            ranks.into_iter().for_each(|it| _ = funnel.finish(now, it, MS * 900, TERMS));
         }
     }
 
-    #[test]
-    fn it_narrows_when_every_answer_is_late() {
+    /// How many messages it lets out in each round, if so many take so long. The first answer is quick.
+    fn widths(rounds: usize, delay: impl Fn(usize) -> Duration) -> Vec<usize> {
         let (mut funnel, mut now) = (Funnel::new(32), Time(0));
-        for _ in 0..20 {
+        let rank = funnel.take(now, 4);
+        funnel.finish(now, rank, MS, TERMS);
+        let round = |_| {
             let ranks = fill(&mut funnel, now);
-            now = now + MS * 400;
-            ranks.into_iter().for_each(|it| funnel.finish(now, it, MS * 400, TERMS));
-        }
-        assert_eq!(fill(&mut funnel, now).len(), 2);
+            let (count, took) = (ranks.len(), delay(ranks.len()));
+            now = now + took;
+            ranks.into_iter().for_each(|it| _ = funnel.finish(now, it, took, TERMS));
+            count
+        };
+        (0..rounds).map(round).collect()
+    }
+
+    #[test]
+    fn it_narrows_when_every_answer_is_late_and_seldom_tries_more() {
+        let widths = widths(1000, |count| MS * 200 * count as u32);
+        assert_eq!(widths[5], 2);
+        assert!(widths.iter().sum::<usize>() < 2200 && widths.iter().all(|&it| it <= 8));
+    }
+
+    #[test]
+    fn it_widens_again_if_narrowing_has_not_shortened_the_delay() {
+        assert!(widths(40, |_| MS * 150)[39] > 100);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 mod allowance;
 mod baseline;
 mod crowd;
+mod distance;
 mod funnel;
 mod line;
 mod rivals;
@@ -13,7 +14,7 @@ mod window;
 pub use allowance::Allowance;
 pub use baseline::{Baseline, Quickest};
 pub use crowd::{Census, Crowd};
-pub use funnel::{Funnel, LONGEST_PATH, Rank};
+pub use funnel::{Funnel, Rank};
 pub use line::Line;
 pub use rivals::Rivals;
 pub use window::{Terms, Turn, Window};

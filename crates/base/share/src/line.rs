@@ -1,7 +1,8 @@
 //! Who is next for a window: start-time fair queueing.
 //!
 //! Invariant: tenants that keep waiting are served equal costs, however they cut up their work. A
-//! newcomer goes to the front, and nobody saves up turns by staying away.
+//! newcomer goes to the front, and nobody saves up turns by staying away. Newcomers go by the age of
+//! their work, so one that is sent from line to line is not passed for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,7 @@ use holdfast_block::Time;
 pub struct Line<T, W> {
     places: BTreeMap<T, Place<W>>,
     /// Every place, by what it has been served.
-    order: BTreeSet<(u64, T)>,
+    order: BTreeSet<(u64, Time, T)>,
     /// What the tenant that was called last had been served.
     clock: u64,
     waiters: usize,
@@ -19,6 +20,8 @@ pub struct Line<T, W> {
 
 struct Place<W> {
     served: u64,
+    /// Of the work with which it came.
+    since: Time,
     waiters: Vec<(Time, W)>,
 }
 
@@ -40,8 +43,8 @@ impl<T: Copy + Ord, W: Copy + Ord> Line<T, W> {
     /// Joining twice is the same as once.
     pub fn join(&mut self, tenant: T, waiter: W, since: Time) {
         let place = self.places.entry(tenant).or_insert_with(|| {
-            self.order.insert((self.clock, tenant));
-            Place { served: self.clock, waiters: Vec::new() }
+            self.order.insert((self.clock, since, tenant));
+            Place { served: self.clock, since, waiters: Vec::new() }
         });
         if place.waiters.iter().all(|it| it.1 != waiter) {
             place.waiters.push((since, waiter));
@@ -52,7 +55,7 @@ impl<T: Copy + Ord, W: Copy + Ord> Line<T, W> {
     /// The waiter leaves the line, and must join again if it has more.
     pub fn call(&mut self) -> Option<W> {
         while !self.is_empty() {
-            let &(served, tenant) = self.order.first().expect("a waiter has a place");
+            let &(served, _, tenant) = self.order.first().expect("a waiter has a place");
             self.clock = served;
             let waiters = &mut self.places.get_mut(&tenant).expect("it is in order").waiters;
             if let Some(oldest) = (0..waiters.len()).min_by_key(|&it| waiters[it]) {
@@ -68,9 +71,9 @@ impl<T: Copy + Ord, W: Copy + Ord> Line<T, W> {
     /// A tenant that has never had to wait is charged nothing.
     pub fn charge(&mut self, tenant: T, cost: u32) {
         if let Some(place) = self.places.get_mut(&tenant) {
-            self.order.remove(&(place.served, tenant));
+            self.order.remove(&(place.served, place.since, tenant));
             place.served += u64::from(cost);
-            self.order.insert((place.served, tenant));
+            self.order.insert((place.served, place.since, tenant));
         }
     }
 }

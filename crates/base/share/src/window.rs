@@ -29,7 +29,15 @@ pub struct Terms {
 pub struct Turn {
     taken_at: Time,
     cost: u32,
+    /// What it turned out to cost, which decides how long the window rests after it.
+    spent: u32,
     era: u32,
+}
+
+impl Turn {
+    pub fn refund(&mut self, cost: u32) {
+        self.spent = self.spent.min(cost);
+    }
 }
 
 pub struct Window {
@@ -85,6 +93,14 @@ impl Window {
         self.paused_until
     }
 
+    pub(crate) fn narrow_to(&mut self, size: u32) {
+        self.size = self.size.min(size.max(1) as f32);
+    }
+
+    pub(crate) fn is_narrow(&self) -> bool {
+        self.size <= self.first
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.in_flight > 0 && self.in_flight as f32 >= self.size
     }
@@ -104,7 +120,7 @@ impl Window {
         }
         self.in_flight += cost;
         self.round.was_full |= self.is_full();
-        Turn { taken_at: now, cost, era: self.era }
+        Turn { taken_at: now, cost, spent: cost, era: self.era }
     }
 
     /// Ends a turn whose time says nothing of any queue.
@@ -117,7 +133,7 @@ impl Window {
 
     /// Ends a turn that `took` so long in whatever this window guards.
     pub fn finish(&mut self, now: Time, turn: Turn, took: Duration, terms: Terms) {
-        let sent = (turn.taken_at, turn.cost);
+        let sent = (turn.taken_at, turn.spent);
         self.cancel(now, turn);
         self.learn(now, sent, took, terms);
     }

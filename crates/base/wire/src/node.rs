@@ -4,6 +4,7 @@
 //! `poll_*`, and time is an argument. `now` is read after the inputs it goes with have arrived.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
@@ -29,6 +30,10 @@ pub trait Node {
 
     /// There are now so many managers, numbered from 0. The link to any that has gone was reported down.
     fn handle_manager_count(&mut self, _count: u16) {}
+
+    /// Shards have lately taken about so long to answer, or zero if that is not known. It is only advice
+    /// on which messages are worth their packets.
+    fn handle_round_trip(&mut self, _usual: Duration) {}
 
     /// Runs timers and batched work. Call it after each batch of inputs and at `wake_at`, then
     /// drain the outputs.

@@ -51,7 +51,7 @@ impl SlowCommit {
 }
 
 /// The slowest first, each with when it was offered.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Slowest(Vec<(Time, SlowCommit)>);
 
 impl Slowest {

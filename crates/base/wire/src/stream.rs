@@ -1,16 +1,18 @@
 //! Between a gateway's lane and a group's primary.
 //!
-//! Invariant: a stream belongs to one epoch, its writes take effect in the order of their numbers
+//! Invariant: a stream belongs to one epoch at a time, its writes take effect in the order of their numbers
 //! with no gap, and nothing from it takes effect once a higher stream has opened.
 
 use std::time::Duration;
 
 use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Padding, Payload, VolumeId};
+use holdfast_format::Since;
 use holdfast_map::{
     Attestation, Challenge, Claim, CopyProof, CopyReceipt, Pass, Route, SavedReceipt, Signed, Start,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::peer::Stint;
 use crate::slow_commits::DriveWait;
 
 /// The most blocks of data in one write. Zeroes and reads may span a whole object.
@@ -212,8 +214,16 @@ pub enum Reply {
         id: u64,
         /// At most [`FRESH_FOR`].
         age: Duration,
+        #[serde(serialize_with = "Since::if_spoken")]
+        stints: Since<4, Stints>,
     },
     Countersigned(Pass),
+    /// Since release 4. It speaks for all the lane's streams that are open in the epoch `from`. They are now open
+    /// at this route's primary, in the [next epoch](Epoch::handed_over), and begin there as a new stream does.
+    HandedOver {
+        from: Epoch,
+        route: Box<Route>,
+    },
 }
 
 impl Reply {
@@ -252,6 +262,35 @@ pub struct Progress {
     /// 0 unless another volume has lately made a light request of the primary's shard. Otherwise how
     /// many have bulk work there, and at least 1.
     pub rivals: u8,
+    /// As of when the newest of those writes was held, or later.
+    #[serde(serialize_with = "Since::if_spoken")]
+    pub stints: Since<4, Stints>,
+}
+
+/// The stints under which all the copies that writes wait for have followed, or else none. Word of those
+/// shards is then word of the group, whichever group it came from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stints([Stint; 4]);
+
+impl Stints {
+    /// It fills the unused places. A shard that happens to have it shares no word meanwhile.
+    const NONE: Stint = Stint(0);
+
+    /// There are none if one copy has none to give, or if they are too many.
+    pub fn of(copies: impl IntoIterator<Item = Option<Stint>>) -> Self {
+        let mut all = [Self::NONE; 4];
+        for (index, stint) in copies.into_iter().enumerate() {
+            match all.get_mut(index).zip(stint.filter(|&it| it != Self::NONE)) {
+                Some((place, stint)) => *place = stint,
+                None => return Self::default(),
+            }
+        }
+        Self(all)
+    }
+
+    pub fn all(&self) -> &[Stint] {
+        &self.0[..self.0.iter().take_while(|&&it| it != Self::NONE).count()]
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use crate::outbox::Outbox;
 use crate::parent_read::ParentRead;
 use crate::routes::Routes;
 use crate::scheduler::{Bid, Scheduler, Ticket};
+use crate::shared_word::SharedWord;
 use crate::timers::Timers;
 use crate::{Answer, Completion, Config, Error, Host};
 
@@ -27,6 +28,7 @@ pub struct Context {
     pub outbox: Outbox,
     pub scheduler: Scheduler,
     pub idle_checks: IdleChecks,
+    pub word: SharedWord,
     pub timers: Timers,
     pub completions: VecDeque<Completion>,
     /// The outcomes of visitors' requests, by tag.
@@ -41,6 +43,8 @@ pub struct Context {
     pub tenure: Tenure,
     pub elder: Elder,
     pub last_number: u64,
+    /// How often the lane has advanced.
+    pub turn: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,
     pub meter: Meter,
@@ -86,10 +90,12 @@ rare_paths! {
     RequestFollowed => "gateway: request waited for an overlapping write's answer",
     FollowerRefused => "gateway: write refused behind a refused write",
     BlockMerged => "gateway: partial block merged",
+    PatchJoined => "gateway: patch joined to the one that it continues",
     BlockLost => "gateway: lost block reported",
     FloodRestrained => "gateway: flood held back for others",
     BurstPaced => "gateway: burst acknowledged only when durable",
     FlushDoubted => "gateway: flush held by doubt",
+    WordAwaited => "gateway: flush waited for another stream's word",
     PrimaryMoved => "gateway: primary moved",
     GaveUp => "gateway: silent stream or link restarted",
     Fenced => "gateway: fenced",

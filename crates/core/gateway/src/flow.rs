@@ -90,6 +90,8 @@ pub enum Kind {
     SmallReads,
     OtherReads,
     Appends,
+    /// Those that are far longer than another log's, as a file's are that is copied beside a database.
+    LongerAppends,
     SmallWrites,
     /// Pages that are written beside a log. Commits wait for that, and not for these.
     Checkpoint,
@@ -97,7 +99,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const COUNT: usize = 6;
+    pub const COUNT: usize = 7;
 
     /// Databases' pages are of 8 or 16 KiB.
     pub fn of_read(bytes: &Range<u64>) -> Self {
@@ -113,6 +115,10 @@ impl Kind {
         }
     }
 
+    pub fn is_append(self) -> bool {
+        matches!(self, Self::Appends | Self::LongerAppends)
+    }
+
     pub fn is_read(self) -> bool {
         matches!(self, Self::SmallReads | Self::OtherReads)
     }
@@ -121,7 +127,7 @@ impl Kind {
     fn light_depths(self) -> (f32, f32) {
         match self {
             Self::SmallReads | Self::OtherReads => (60.0, 14.0),
-            Self::Appends => (160.0, 32.0),
+            Self::Appends | Self::LongerAppends => (160.0, 32.0),
             Self::SmallWrites => (48.0, 24.0),
             Self::Checkpoint | Self::OtherWrites => (36.0, 20.0),
         }
@@ -182,10 +188,10 @@ impl Flow {
             Kind::Checkpoint => is_light,
             Kind::SmallWrites | Kind::OtherWrites if is_committing && cost <= cost_of(2) => true,
             // The longer a log is kept waiting, the larger its next append, so only their number counts.
-            Kind::Appends if self.requests <= MOST_APPENDS => true,
+            Kind::Appends | Kind::LongerAppends if self.requests <= MOST_APPENDS => true,
             _ => cost <= MOST_BUSY && depths <= BUSY_DEPTHS * busy_leeway,
         };
-        if cost > if kind == Kind::Appends { MOST_APPENDED } else { MOST_SMALL } {
+        if cost > if kind.is_append() { MOST_APPENDED } else { MOST_SMALL } {
             return Class::Bulk;
         }
         let is_prompt = self.prompt.draw(now, cost, is_light, is_congested);

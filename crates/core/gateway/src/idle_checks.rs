@@ -1,4 +1,4 @@
-//! Which volumes may ask for word on behalf of flushes that have nothing to save.
+//! Which streams may ask for word on behalf of flushes that have nothing to save.
 //!
 //! Invariant: only a few such checks are under way at once, however many volumes flush, so they cannot
 //! fill a network that commits need. On a quick network nobody waits. No turn is kept for long.
@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_block::{Time, VolumeId};
+use holdfast_block::Time;
+
+use crate::timers::StreamKey;
 
 /// At a round trip of 200 µs, that is 80,000 checks a second.
 const MOST_TURNS: usize = 16;
@@ -16,19 +18,19 @@ const LONGEST_TURN: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct IdleChecks {
     /// Oldest first, each with when it runs out.
-    turns: VecDeque<(VolumeId, Time)>,
-    line: VecDeque<VolumeId>,
+    turns: VecDeque<(StreamKey, Time)>,
+    line: VecDeque<StreamKey>,
 }
 
 impl IdleChecks {
-    /// A volume that is refused will be named by [`Self::call_next`], and must not ask meanwhile.
-    pub fn try_take(&mut self, now: Time, volume: VolumeId) -> bool {
-        self.line.push_back(volume);
+    /// A stream that is refused will be named by [`Self::call_next`], and must not ask meanwhile.
+    pub fn try_take(&mut self, now: Time, stream: StreamKey) -> bool {
+        self.line.push_back(stream);
         self.line.len() == 1 && self.call_next(now).is_some()
     }
 
-    /// The volume that is named has a turn.
-    pub fn call_next(&mut self, now: Time) -> Option<VolumeId> {
+    /// The stream that is named has a turn.
+    pub fn call_next(&mut self, now: Time) -> Option<StreamKey> {
         self.wake_at(now).filter(|&at| at <= now)?;
         if self.turns.len() == MOST_TURNS {
             self.turns.pop_front();
@@ -36,8 +38,8 @@ impl IdleChecks {
         self.line.pop_front().inspect(|&it| self.turns.push_back((it, now + LONGEST_TURN)))
     }
 
-    pub fn give_back(&mut self, volume: VolumeId) {
-        self.turns.retain(|&(it, _)| it != volume);
+    pub fn give_back(&mut self, stream: StreamKey) {
+        self.turns.retain(|&(it, _)| it != stream);
     }
 
     pub fn wake_at(&self, now: Time) -> Option<Time> {

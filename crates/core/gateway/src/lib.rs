@@ -34,6 +34,7 @@ mod retention;
 mod routes;
 mod scheduler;
 mod sealed;
+mod shared_word;
 mod silences;
 mod stream;
 mod timers;

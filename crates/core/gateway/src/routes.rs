@@ -44,8 +44,8 @@ pub struct Group {
     pub epoch: Epoch,
     /// The highest that was ever reported durable.
     pub saved: SavedReceipt,
-    /// The latest word that any stream has had, and its epoch.
-    word: (Epoch, Option<Time>),
+    /// The last shard that has stopped leading it, and the time that it had vouched for.
+    former: Option<(ShardId, Time)>,
     /// A stream that speaks for the group when asking for its route.
     asker: Option<(VolumeId, Claim)>,
     streams: BTreeSet<RouteUser>,
@@ -53,15 +53,6 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn note_word(&mut self, epoch: Epoch, as_of: Option<Time>) {
-        self.word = self.word.max((epoch, as_of));
-    }
-
-    pub fn word_in(&self, epoch: Epoch) -> Option<Time> {
-        let (heard_in, as_of) = self.word;
-        as_of.filter(|_| heard_in == epoch)
-    }
-
     /// Whether its members may have changed by this config, unknown to the lane.
     pub fn is_older_than(&self, config: u32) -> bool {
         self.route.as_ref().is_some_and(|route| route.record.config < config)
@@ -137,6 +128,7 @@ impl Routes {
         let has_moved = |new: &Site| old.is_none_or(|old| Site { start: new.start, ..old } != *new);
         let Some(new) = group.primary().filter(has_moved) else { return Vec::new() };
         let streams = group.streams.iter().copied().collect();
+        group.former = old.and_then(|it| Some((it.shard, self.links[&it.shard].vouched?)));
         self.unlink(id, old);
         let link =
             self.links.entry(new.shard).or_insert_with(|| Link::new(now, new.shard, new.address));
@@ -273,6 +265,12 @@ impl Routes {
         self.links.get(&shard)?.vouched
     }
 
+    /// The same, even if the lane has just stopped talking to it because the group has another primary.
+    pub fn last_vouched(&self, id: GroupId, shard: ShardId) -> Option<Time> {
+        let former = self.groups.get(&id)?.former.filter(|&(it, _)| it == shard);
+        self.vouched(shard).or(former.map(|(_, at)| at))
+    }
+
     pub fn hear(&mut self, now: Time, shard: ShardId) {
         self.silences.hear(shard.server);
         self.links.entry(shard).and_modify(|link| link.heard = now);
@@ -343,15 +341,6 @@ mod tests {
 
     use super::*;
     use crate::timers::StreamKey;
-
-    #[test]
-    fn volumes_share_word_only_within_an_epoch() {
-        let (mut group, [old, new]) =
-            (Group::default(), [1, 2].map(|round| Epoch { config: 1, round }));
-        group.note_word(new, Some(Time(5)));
-        group.note_word(old, Some(Time(9)));
-        assert_eq!((group.word_in(old), group.word_in(new)), (None, Some(Time(5))));
-    }
 
     #[test]
     fn a_receipt_ends_with_the_last_stream_that_could_have_it_renewed() {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use holdfast_map::{Endpoint, LaneId, ShardId};
 use holdfast_wire::Build;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Builds(BTreeMap<Endpoint, Build>);
 
 impl Builds {

@@ -25,10 +25,12 @@ pub struct Config {
     pub groups_per_drive: usize,
     /// How many copysets to found at most, or one for each drive if that is more.
     pub copysets: usize,
-    /// In a small cluster, and for the largest volumes.
+    /// In a small cluster.
     pub groups_per_volume: usize,
     /// What that falls to as the cluster grows.
     pub fewest_groups_per_volume: usize,
+    /// The most that a volume gets for its size alone.
+    pub groups_per_large_volume: usize,
     /// How often an idle manager checks that etcd answers.
     pub probe_period: Duration,
     /// At most etcd's `--max-txn-ops`, less eight for the operations inside a swap.
@@ -53,6 +55,7 @@ impl Default for Config {
             copysets: 3600,
             groups_per_volume: 16,
             fewest_groups_per_volume: 4,
+            groups_per_large_volume: 256,
             probe_period: Duration::from_millis(200),
             swaps_per_transaction: 120,
             etcd_quota_bytes: 8 << 30,

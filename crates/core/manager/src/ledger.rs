@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_wire::usage::{GroupUsage, LayerUsage};
-use rustc_hash::FxHashMap;
+
+use crate::lending::LentMap;
 
 /// A rate is the mean over one to two of these.
 const SPAN: Duration = Duration::from_secs(600);
@@ -16,11 +17,11 @@ const LEAST_SPAN: Duration = Duration::from_secs(10);
 /// The largest volume's. Sums of many such cannot overflow.
 const MOST_BLOCKS: u64 = 1 << 36;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ledger {
     /// Each is in order.
-    groups: FxHashMap<GroupId, Vec<LayerUsage>>,
-    volumes: FxHashMap<VolumeId, Account>,
+    groups: LentMap<GroupId, Vec<LayerUsage>>,
+    volumes: LentMap<VolumeId, Account>,
     pub cluster: Account,
 }
 
@@ -60,8 +61,8 @@ impl Ledger {
         if self.groups.get(&group) == Some(&layers) {
             return;
         }
-        let old = self.groups.insert(group, layers);
-        let added = self.groups[&group].iter().map(|it| (it.volume, it.data_blocks as i64));
+        let old = self.groups.remove(&group);
+        let added = layers.iter().map(|it| (it.volume, it.data_blocks as i64));
         let removed = old.iter().flatten().map(|it| (it.volume, -(it.data_blocks as i64)));
         self.cluster.add(
             now,
@@ -69,12 +70,13 @@ impl Ledger {
             old.is_some(),
         );
         for (volume, blocks) in added.chain(removed) {
-            let account = self.volumes.entry(volume).or_default();
+            let account = self.volumes.get_or_default(volume);
             account.add(now, blocks, old.is_some());
             if account.blocks == 0 {
                 self.volumes.remove(&volume);
             }
         }
+        self.groups.insert(group, layers);
     }
 
     pub fn account(&self, volume: VolumeId, groups: &[GroupId]) -> Option<Account> {

@@ -6,6 +6,7 @@
 //! | | |
 //! |---|---|
 //! | `mirror` | etcd's contents at one revision, indexed |
+//! | `lending` | Collections that let another thread have a copy of the mirror and the fleet |
 //! | `fleet` | What servers and gateways have lately told this manager |
 //! | `peers` | The part of that which is about the other managers and etcd's members |
 //! | `limps` | The part of that which is about drives, servers and paths that are slow |
@@ -27,12 +28,14 @@ mod door;
 pub mod etcd;
 mod fleet;
 mod ledger;
+mod lending;
 mod limps;
 mod manager;
 mod map_rebuild;
 mod mirror;
 mod openings;
 mod peers;
+mod scope;
 mod sightings;
 mod sizes;
 mod slow_commits;
@@ -42,11 +45,12 @@ mod verifications;
 mod wording;
 
 pub use config::Config;
+pub use decide::pools::check_name as check_pool_name;
 pub use decide::spellings::plain as plain_name;
 pub use diagnosis::some;
 use holdfast_map::COPIES;
 pub use limps::WINDOW as LIMP_WINDOW;
-pub use manager::Manager;
+pub use manager::{Figures, Findings, Look, Manager};
 pub use mirror::FORMAT as MAP_FORMAT;
 /// For the fuzzer.
 #[doc(hidden)]

@@ -19,9 +19,10 @@ const SILENT_AFTER: Duration = Duration::from_secs(5);
 /// After a silence as long as this, the wait begins anew.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Openings(BTreeMap<ShardId, Vec<Opening>>);
 
+#[derive(Clone)]
 pub struct Opening {
     server: String,
     slot: String,

@@ -14,7 +14,7 @@ const ANSWER_LIFE: Duration = Duration::from_secs(5);
 /// Longer than the pause between questions while a call is waiting.
 const BRIEFLY: Duration = Duration::from_millis(600);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Peers {
     /// This manager's own position in the cluster file.
     own: Option<usize>,

@@ -16,9 +16,10 @@ use crate::mirror::Mirror;
 const HOLDER_IS_TOLD_FOR: Duration = Duration::from_secs(10);
 const OPERATOR_IS_TOLD_FOR: Duration = Duration::from_secs(600);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sightings(BTreeMap<DriveId, Sighting>);
 
+#[derive(Clone)]
 pub struct Sighting {
     at: Time,
     place: u64,
@@ -33,17 +34,20 @@ impl Sightings {
     pub fn hear(&mut self, now: Time, report: &Report) -> Vec<FromManager> {
         let mut news = Vec::new();
         for (drive, bay) in report.drives.iter().filter_map(|bay| Some((in_use(bay)?, bay))) {
-            let known = self.0.remove(&drive).filter(|it| it.place == report.place);
-            let sighting = Sighting {
-                at: now,
-                place: report.place,
-                server: report.server.clone(),
-                slot: bay.slot.clone(),
-                rival: known.and_then(|it| it.rival),
+            let is_there = |it: &Sighting| {
+                (it.place, &it.server, &it.slot) == (report.place, &report.server, &bay.slot)
             };
+            if !self.0.get(&drive).is_some_and(is_there) {
+                let known = self.0.remove(&drive).filter(|it| it.place == report.place);
+                let (server, slot) = (report.server.clone(), bay.slot.clone());
+                let rival = known.and_then(|it| it.rival);
+                self.0
+                    .insert(drive, Sighting { at: now, place: report.place, server, slot, rival });
+            }
+            let sighting = self.0.get_mut(&drive).expect("it has just been seen");
+            sighting.at = now;
             let rival = sighting.rival_within(now, HOLDER_IS_TOLD_FOR);
             news.extend(rival.map(|claim| FromManager::Claimed { nonce: claim.nonce, drive }));
-            self.0.insert(drive, sighting);
         }
         news
     }

@@ -8,11 +8,12 @@ use holdfast_block::{Time, VolumeId};
 use holdfast_wire::slow_commits::{SlowCommit, Slowest};
 
 use crate::api::SlowCommitInfo;
+use crate::lending::Lent;
 use crate::mirror::Mirror;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SlowCommits {
-    volumes: BTreeMap<VolumeId, Slowest>,
+    volumes: Lent<BTreeMap<VolumeId, Slowest>>,
     sweep_at: Time,
 }
 

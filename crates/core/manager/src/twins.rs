@@ -16,7 +16,7 @@ const SHOWS_WITHIN: Duration = Duration::from_secs(4);
 const BACK_WITHIN: Duration = Duration::from_secs(10);
 const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Twins {
     shards: BTreeMap<ShardId, Turns>,
     found: BTreeMap<ServerId, Found>,
@@ -26,13 +26,14 @@ pub struct Twins {
 /// A slot's drive if that is known, and whether it is starting.
 type Content = (Option<DriveId>, bool);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Turns {
     drives: BTreeSet<DriveId>,
     /// Those that it reported before, and when they gave way.
     earlier: Option<(BTreeSet<DriveId>, Time)>,
 }
 
+#[derive(Clone)]
 pub struct Found {
     at: Time,
     pub name: String,

@@ -6,17 +6,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_wire::control::{DriveState, Report};
+use holdfast_wire::control::CopyReport;
+use rustc_hash::FxHashMap;
 
 use crate::fleet::REPORT_LIFE;
 
 /// By then a verification no longer counts, and a report has said so.
 pub const LAPSED_AFTER: Duration = Duration::from_secs(12);
 
-#[derive(Default)]
-pub struct Verifications(BTreeMap<DriveId, Run>);
+#[derive(Clone, Default)]
+pub struct Verifications(FxHashMap<DriveId, Run>);
 
 /// An unbroken run of reports in which a drive is up.
+#[derive(Clone)]
 struct Run {
     first: Time,
     last: Time,
@@ -25,14 +27,18 @@ struct Run {
 }
 
 impl Verifications {
-    pub fn hear(&mut self, now: Time, report: &Report) {
-        let up = report.drives.iter().filter(|bay| bay.state == DriveState::Up);
-        for (drive, bay) in up.filter_map(|bay| Some((bay.drive?, bay))) {
-            let groups = bay.copies.iter().filter(|it| it.is_verified).map(|it| it.group);
-            let verified =
-                groups.map(|group| (group, self.since(drive, group).unwrap_or(now))).collect();
-            self.0.insert(drive, Run { first: self.returned(now, drive), last: now, verified });
+    /// The drive is up. `are_as_before` says that its copies are those of the report before.
+    pub fn hear(&mut self, now: Time, drive: DriveId, copies: &[CopyReport], are_as_before: bool) {
+        if let Some(run) =
+            self.0.get_mut(&drive).filter(|it| are_as_before && now - it.last < REPORT_LIFE)
+        {
+            run.last = now;
+            return;
         }
+        let groups = copies.iter().filter(|it| it.is_verified).map(|it| it.group);
+        let verified =
+            groups.map(|group| (group, self.since(drive, group).unwrap_or(now))).collect();
+        self.0.insert(drive, Run { first: self.returned(now, drive), last: now, verified });
     }
 
     pub fn forget(&mut self, drive: DriveId) {

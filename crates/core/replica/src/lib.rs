@@ -20,5 +20,6 @@ pub use config::{Config, Timing};
 pub use copy::metadata::list_rows;
 pub use copy::metadata::{FORMAT as METADATA_FORMAT, activated};
 pub use copy::saved_routes::count as route_rows;
-pub use drive::{Activity, Claims, Device, Recover, forget_medium, recover_in_place};
+pub use drive::{Activity, Claims, Device, Recover, forget_medium, recover_in_place, tears};
+pub use holdfast_wire::control::Tears;
 pub use shard::{Bay, Shard};

@@ -12,7 +12,6 @@ use holdfast_block::{
 };
 use holdfast_drive::sim::{Latency, SimConfig, SimDrive};
 use holdfast_drive::{Drive, SyncMethod, blocking};
-use holdfast_format::Release;
 use holdfast_store::{Change, Entry, Format, Identity, OpenOptions, Recovery, Store, Ticket};
 use rand::{Rng, SeedableRng};
 
@@ -44,18 +43,9 @@ impl Copy {
         let mut drive = SimDrive::new(DRIVE_BLOCKS, SimConfig { seed, latency, ..<_>::default() });
         let identity = Identity { cluster: ClusterId(1), drive: DriveId(seed), key: key() };
         blocking::run(&mut drive, now, Format::new(DRIVE_BLOCKS, identity).unwrap()).unwrap();
-        let recovery = Recovery::new(DRIVE_BLOCKS, OpenOptions::default());
-        let store = blocking::run(&mut drive, now, recovery).unwrap();
-        let mut it = Self { drive, store };
-        it.store.raise_release(Release::LATEST);
-        it.store.request_checkpoint();
-        while it.store.stats().checkpoints == 0 {
-            *now = it.run(*now).unwrap_or(*now).max(*now);
-        }
-        it.drive.kill();
         let recovery = Recovery::new(DRIVE_BLOCKS, options.clone());
-        it.store = blocking::run(&mut it.drive, now, recovery).unwrap();
-        it
+        let store = blocking::run(&mut drive, now, recovery).unwrap();
+        Self { drive, store }
     }
 
     /// Does all that is due, and says when more will be.

@@ -240,8 +240,8 @@ pub enum OpenError {
         "durable changes are missing because {what} is damaged; other copies must restore them"
     )]
     HistoryLost { what: String },
-    #[error("the drive cannot be given shadows, because {why}; nothing was changed")]
-    NoShadows { why: &'static str },
+    #[error("the drive is too full to be given shadows; free some room on it, and try again")]
+    NoShadows,
     #[error(transparent)]
     Failed(#[from] Failure),
 }

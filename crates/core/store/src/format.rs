@@ -1,4 +1,4 @@
-//! Invariant: an empty store is its superblocks and nothing else. Every other block is reached
+//! Invariant: an empty store is its superblocks, and its places for shadows if it has any. Every other block is reached
 //! only through a checksum or carries the drive's identity, so what the drive held before is inert.
 //!
 //! A cut can turn any block being written into garbage, which looks like somebody else's data. So
@@ -12,14 +12,18 @@ use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
 
 use crate::disk::layout::{LONGEST_RING, Layout, Tuning};
+use crate::disk::shadow::{self, Proof, Run};
 use crate::disk::superblock::{MARK_ADDRESS, Superblock, mark};
 use crate::io::{Io, Purpose};
 use crate::journal::Fillers;
 use crate::{Identity, OpenError, Owner};
 
+pub const LONGEST_POOL_NAME: usize = 32;
+
 /// Writes an empty store, with a layout that suits the drive's size (from 4 MiB to 256 TiB).
 pub struct Format {
     io: Io,
+    superblock: Superblock,
     /// Sets of blocks still to be written. Each is made durable before the next.
     steps: VecDeque<Vec<(u64, [u8; BLOCK_BYTES])>>,
     fillers: Fillers,
@@ -43,10 +47,22 @@ impl Format {
         identity: Identity,
         tuning: Tuning,
     ) -> Result<Self, OpenError> {
-        let mut superblock = Superblock {
+        Self::in_pool("", owner, blocks, identity, tuning)
+    }
+
+    pub fn in_pool(
+        pool: &str,
+        owner: Option<Owner>,
+        blocks: u64,
+        identity: Identity,
+        tuning: Tuning,
+    ) -> Result<Self, OpenError> {
+        assert!(pool.len() <= LONGEST_POOL_NAME, "the name would not fit in a superblock");
+        let superblock = Superblock {
             release: Default::default(),
             identity,
             owner,
+            pool: pool.to_owned(),
             layout: Layout::new(blocks, tuning)?,
             generation: 0,
             root_pages: Vec::new(),
@@ -59,6 +75,21 @@ impl Format {
             proof: Default::default(),
             sessions: Vec::new(),
         };
+        Ok(Self::of(superblock))
+    }
+
+    /// As [`OpenOptions::tears_cleanly`](crate::OpenOptions::tears_cleanly) would declare it later.
+    pub fn tearing_cleanly(self) -> Self {
+        let layout = &self.superblock.layout;
+        let mut all = Run::all(layout);
+        let runs = std::array::from_fn(|_| all.next().expect("they are a small part of any drive"));
+        let proof = Proof::shadows(runs, layout, Default::default());
+        Self::of(Superblock { proof, ..self.superblock })
+    }
+
+    fn of(mut superblock: Superblock) -> Self {
+        let unused = shadow::unused(&superblock.identity, &superblock.layout, superblock.proof);
+        let places = unused.iter().map(|(address, block)| (*address, block.as_chunks().0[0]));
         // Every slot, so that no superblock of an earlier store survives.
         let [[first, even], [second, odd]] = [0, 1].map(|generation| {
             superblock.generation = generation;
@@ -67,20 +98,21 @@ impl Format {
         // The first block stays zero for as long as the mark counts: see `recovery::superblocks`.
         let steps = [
             vec![(MARK_ADDRESS, mark())],
-            vec![second, even, odd],
+            [second, even, odd].into_iter().chain(places).collect(),
             vec![(MARK_ADDRESS, [0; BLOCK_BYTES])],
             vec![first],
         ];
         // A longer ring is a test's way to reach high addresses, and never goes round.
-        let ring = superblock.layout.journal.take(LONGEST_RING as usize);
+        let ring = superblock.layout.journal.clone().take(LONGEST_RING as usize);
         let fillers = Fillers::new(&superblock.identity, ring);
-        Ok(Self {
+        Self {
             io: Io::default(),
+            superblock,
             steps: steps.into(),
             fillers,
             is_flushed: true,
             outcome: Some(Ok(())),
-        })
+        }
     }
 
     /// For a drive that is [`OpenError::HalfFormatted`]. Its mark is not written again, since a cut

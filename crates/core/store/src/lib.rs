@@ -36,8 +36,8 @@ pub use disk::layout::{Layout, OWNER_ADDRESS, PROBE_ADDRESSES, SEAL_ADDRESSES, T
 pub use disk::mark::Mark;
 pub use disk::rows::LayerBlocks;
 pub use disk::shadow::Proof;
-pub use disk::superblock::FORMAT_VERSION;
-pub use format::Format;
+pub use disk::superblock::{FORMAT_VERSION, pool_in};
+pub use format::{Format, LONGEST_POOL_NAME};
 pub use owner::{LONGEST_HOST_ID, LONGEST_SERVER_NAME, Label, Opener, Owner};
 pub use recovery::{Identify, Recovery};
 pub use report::{Activity, Audit, Stats};

@@ -27,6 +27,8 @@ pub struct Label {
     pub format: u32,
     /// Release 1 recorded none.
     pub owner: Option<Owner>,
+    /// Empty if the format named none.
+    pub pool: String,
     /// The store has never been opened.
     pub is_new: bool,
 }

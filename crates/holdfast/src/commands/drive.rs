@@ -8,8 +8,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use holdfast_block::{BLOCK_BYTES, DriveId};
 use holdfast_drive::{Kind, sim};
-use holdfast_offline::Summary;
+use holdfast_map::PoolId;
 use holdfast_offline::bench::{self, Load, Plan, Report, Timings};
+use holdfast_offline::{NewStore, Summary};
 use holdfast_runtime::{ClusterFile, entropy};
 use holdfast_store::{Audit, Identity, Owner};
 use holdfast_trust::Role;
@@ -18,6 +19,7 @@ use serde_json::json;
 
 use super::host_id::HostIdFlag;
 use super::sync_method::SyncMethodFlag;
+use super::tears::{CutFlag, Tears};
 use crate::units::{format_size, parse_size};
 
 /// More damaged objects than this are listed only with `--json`.
@@ -46,8 +48,22 @@ enum Action {
         /// Erase whatever the drive holds.
         #[arg(long)]
         force: bool,
+        /// The pool that it is in until it is formatted again. [default: `default`, unless it replaces a drive of another]
+        #[arg(long, value_name = "NAME", value_parser = super::pool::parse_name)]
+        pool: Option<String>,
+        /// What a power cut leaves on this model. `holdfast drive pull-test` finds out.
+        #[arg(long, value_enum, default_value_t)]
+        tears: Tears,
         #[command(flatten)]
         owner: NewOwner,
+    },
+    /// Change what drives are declared to do in a power cut. They keep all that they hold. Their
+    /// server must be off.
+    Set {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+        #[arg(long, value_enum)]
+        tears: Tears,
     },
     /// Give drives to this server, with all that they hold: after they have been moved here, or the
     /// server has been renamed or reinstalled. The server that had them must be off.
@@ -76,10 +92,12 @@ enum Action {
     PowerCut {
         #[arg(required = true)]
         paths: Vec<PathBuf>,
+        #[command(flatten)]
+        kind: CutFlag,
     },
     /// Measure the store alone, in steady state, on a scratch file.
     Bench(Bench),
-    /// Find out whether a spare drive lies about flushes, by pulling its plug.
+    /// Find out whether a spare drive lies about flushes or tears dirtily, by pulling its plug.
     #[command(subcommand)]
     PullTest(super::pull_test::Step),
 }
@@ -134,9 +152,15 @@ struct Bench {
 impl Drive {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         match self.action {
-            Action::Format { path, size, force, owner } => {
-                let summary =
-                    format(&path, size, force, owner.get()?, &ClusterFile::find(cluster)?)?;
+            Action::Format { path, size, force, pool, tears, owner } => {
+                let summary = format(
+                    &path,
+                    size,
+                    force,
+                    (owner.get()?, pool.unwrap_or_default()),
+                    tears,
+                    &ClusterFile::find(cluster)?,
+                )?;
                 if summary.size_bytes < SMALLEST_FOR_SERVICE {
                     eprintln!(
                         "warning: a drive under {} is only for trials. It keeps less room in reserve, \
@@ -149,16 +173,17 @@ impl Drive {
             Action::Adopt { paths, newest, owner } => {
                 adopt(&paths, &owner.get()?, newest, &ClusterFile::find(cluster)?, self.json)?;
             }
+            Action::Set { paths, tears } => declare(&paths, tears, self.json)?,
             Action::Inspect { path } => {
                 let summary = holdfast_offline::inspect(&mut *open(&path)?)
                     .with_context(|| format!("cannot inspect {}", path.display()))?;
                 show(self.json, json!(summary), || print_summary(&summary));
             }
             Action::Check { path, quick } => check(&path, !quick, self.json)?,
-            Action::PowerCut { paths } => {
+            Action::PowerCut { paths, kind } => {
                 let mut report = sim::CutReport::default();
                 for path in paths {
-                    report += sim::power_cut(&path, entropy())?;
+                    report += sim::power_cut(&path, kind.get(), entropy())?;
                 }
                 show(self.json, json!(report), || println!("{report}"));
             }
@@ -184,7 +209,8 @@ fn format(
     path: &Path,
     size: Option<u64>,
     force: bool,
-    owner: Owner,
+    (owner, pool): (Owner, String),
+    tears: Tears,
     cluster: &ClusterFile,
 ) -> Result<Summary> {
     if let Some(bytes) = size {
@@ -192,11 +218,11 @@ fn format(
     }
     let identity =
         Identity { cluster: cluster.id, drive: DriveId(entropy()), key: cluster.checksum_key() };
-    holdfast_offline::format(&mut *open(path)?, identity, owner, force)
+    let new = NewStore { identity, owner, pool, tears_cleanly: tears == Tears::Cleanly };
+    holdfast_offline::format(&mut *open(path)?, new, force)
         .with_context(|| format!("cannot format {}", path.display()))
 }
 
-/// Each drive waits a few seconds, so they wait together. One that fails does not stop the others.
 fn adopt(
     paths: &[PathBuf],
     owner: &Owner,
@@ -204,28 +230,50 @@ fn adopt(
     cluster: &ClusterFile,
     as_json: bool,
 ) -> Result<()> {
-    let adopt =
-        |path: &Path| Ok(holdfast_offline::adopt(&mut *open(path)?, cluster.id, owner, is_newest)?);
-    let outcomes: Vec<Result<_>> = std::thread::scope(|scope| {
-        let threads = Vec::from_iter(paths.iter().map(|path| scope.spawn(|| adopt(path))));
+    change_each(paths, "adopt", as_json, |path| {
+        let was = holdfast_offline::adopt(&mut *open(path)?, cluster.id, owner, is_newest)?;
+        let (path, drive) = (path.display().to_string(), was.drive.to_string());
+        let said =
+            format!("{path} belongs to {owner}. A server that lists it takes it up by itself.");
+        Ok((said, json!({ "path": path, "drive": drive, "owner": owner, "was": was.owner })))
+    })
+}
+
+fn declare(paths: &[PathBuf], tears: Tears, as_json: bool) -> Result<()> {
+    let now = match tears {
+        Tears::Dirtily => holdfast_offline::Tears::Dirtily,
+        Tears::Cleanly => holdfast_offline::Tears::Cleanly,
+    };
+    change_each(paths, "change", as_json, |path| {
+        let was = holdfast_offline::declare(&mut *open(path)?, tears == Tears::Cleanly)?;
+        let path = path.display().to_string();
+        let said = format!("{path} is taken to tear {}.", describe(now));
+        Ok((said, json!({ "path": path, "tears": now, "was": was })))
+    })
+}
+
+/// Each drive waits a few seconds, so they wait together. One that fails does not stop the others.
+fn change_each(
+    paths: &[PathBuf],
+    verb: &str,
+    as_json: bool,
+    change: impl Fn(&Path) -> Result<(String, serde_json::Value)> + Sync,
+) -> Result<()> {
+    let outcomes: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(paths.iter().map(|path| scope.spawn(|| change(path))));
         threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()
     });
-    let (mut adopted, mut failures) = (Vec::new(), Vec::new());
-    for (path, outcome) in paths.iter().map(|path| path.display()).zip(outcomes) {
+    let (mut changed, mut failures) = (Vec::new(), Vec::new());
+    for (path, outcome) in paths.iter().zip(outcomes) {
         match outcome {
-            Ok(was) => {
-                eprintln!(
-                    "{path} belongs to {owner}. A server that lists it takes it up by itself."
-                );
-                let (path, drive) = (path.to_string(), was.drive.to_string());
-                adopted.push(
-                    json!({ "path": path, "drive": drive, "owner": owner, "was": was.owner }),
-                );
+            Ok((said, result)) => {
+                eprintln!("{said}");
+                changed.push(result);
             }
-            Err(error) => failures.push(format!("cannot adopt {path}: {error:#}")),
+            Err(error) => failures.push(format!("cannot {verb} {}: {error:#}", path.display())),
         }
     }
-    show(as_json, json!(adopted), || {});
+    show(as_json, json!(changed), || {});
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
 }
@@ -278,6 +326,16 @@ impl Bench {
     }
 }
 
+fn describe(tears: holdfast_offline::Tears) -> &'static str {
+    match tears {
+        holdfast_offline::Tears::Dirtily => "dirtily, so a commit takes two flushes",
+        holdfast_offline::Tears::Cleanly => "cleanly, so a commit takes one flush",
+        holdfast_offline::Tears::FoundDirty => {
+            "dirtily, although declared otherwise, so a commit takes two flushes"
+        }
+    }
+}
+
 fn print_summary(summary: &Summary) {
     println!(
         "drive     {} of cluster {}, format {}",
@@ -286,6 +344,9 @@ fn print_summary(summary: &Summary) {
     match &summary.owner {
         Some(owner) => println!("owner     {owner}"),
         None => println!("owner     none yet; it goes to the first server that lists it"),
+    }
+    if summary.pool != PoolId::DEFAULT_NAME {
+        println!("pool      {}", summary.pool);
     }
     println!("size      {}", format_size(summary.size_bytes));
     println!(
@@ -297,6 +358,7 @@ fn print_summary(summary: &Summary) {
         "commits   by {}, unless the server's --sync-method says otherwise",
         summary.sync_method
     );
+    println!("tears     {}", describe(summary.tears));
     println!("objects   about {}", summary.objects);
     println!("starts    {}", summary.starts);
     let memory = summary.peak_memory_bytes.map_or("?".into(), format_size);

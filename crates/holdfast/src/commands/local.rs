@@ -10,6 +10,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use holdfast_local::{Cut, LocalCluster, Shape, Victims};
 use holdfast_runtime::{ClusterFile, Encryption, Termination, entropy};
 
+use super::tears::{CutFlag, Tears};
 use crate::units::parse_size;
 
 #[derive(Args)]
@@ -75,6 +76,12 @@ struct Up {
     /// For simulated drives: a flush time such as 2ms, or a class such as consumer-nvme.
     #[arg(long, value_name = "PROFILE")]
     sim_latency: Option<String>,
+    /// What its drives are declared to do in a power cut, as for `holdfast drive format`.
+    #[arg(long, value_enum, default_value_t)]
+    tears: Tears,
+    /// Add as many servers again, in a pool of this name. It can have its own --sim-latency, as in slow=2ms.
+    #[arg(long, value_name = "NAME[=PROFILE]", value_parser = parse_pool)]
+    pool: Vec<(String, Option<String>)>,
     /// The most threads in each server. [default: as for `holdfast server`]
     #[arg(long, value_name = "N")]
     shards_per_server: Option<u16>,
@@ -112,6 +119,9 @@ struct Add {
     /// Put the drives in this server. It finds them when it next starts.
     #[arg(long, group = "where", value_name = "NAME")]
     server: Option<String>,
+    /// Format the new server's drives for this pool.
+    #[arg(long, value_name = "NAME", conflicts_with = "server", value_parser = super::pool::parse_name)]
+    pool: Option<String>,
     /// [default: as many as the first servers have]
     #[arg(long, value_name = "N")]
     drives: Option<u16>,
@@ -146,6 +156,13 @@ struct PowerCut {
     /// Decides which cached writes are kept, lost, torn or left unreadable. [default: a random one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    #[command(flatten)]
+    kind: CutFlag,
+}
+
+fn parse_pool(text: &str) -> Result<(String, Option<String>), String> {
+    let (name, latency) = text.split_once('=').map_or((text, None), |it| (it.0, Some(it.1.into())));
+    Ok((super::pool::parse_name(name)?, latency))
 }
 
 fn parse_pair<T: FromStr>(text: &str) -> Result<(String, T), String> {
@@ -220,10 +237,12 @@ impl Up {
             },
             drive_dir: self.drive_dir.map(std::path::absolute).transpose()?,
             sim_latency: self.sim_latency,
+            tears_cleanly: self.tears == Tears::Cleanly,
             rebuild_grace: self.rebuild_grace.map(|it| humantime::format_duration(it).to_string()),
             rack_addresses: self.rack_address.into_iter().collect(),
             rack_prefixes: self.rack_exec.into_iter().collect(),
             role_prefixes: self.role_exec.into_iter().collect(),
+            pools: self.pool,
             settings: self.set.into_iter().collect(),
         })
     }
@@ -237,7 +256,7 @@ impl Add {
             cluster.add_drives(&server, drives, bytes)?;
             println!("{server}");
         } else if let Some(rack) = self.rack {
-            let server = [cluster.add_server(&rack, drives, bytes)?];
+            let server = [cluster.add_server(&rack, self.pool, drives, bytes)?];
             println!("{}", server[0]);
             cluster.start(&server)?;
         }
@@ -254,7 +273,7 @@ impl PowerCut {
             None => Victims::Named(self.names),
         };
         let seed = self.seed.unwrap_or_else(entropy);
-        let cuts = cluster.power_cut(&victims, seed)?;
+        let cuts = cluster.power_cut(&victims, self.kind.get(), seed)?;
         eprintln!("Cut the power, with seed {seed}. `holdfast local start` restores it.");
         for Cut { drive, report } in cuts {
             eprintln!("  {}: {report}", drive.display());

@@ -21,6 +21,7 @@ mod loss;
 mod manager;
 mod map;
 mod places;
+mod pool;
 mod project;
 mod pull_test;
 mod repair;
@@ -29,6 +30,7 @@ mod server;
 mod snapshot;
 mod status;
 mod sync_method;
+mod tears;
 mod top;
 mod trash;
 mod tune_tcp;
@@ -63,6 +65,8 @@ pub enum Command {
     Volume(volume::Args),
     /// Take, list, delete and roll back to snapshots of volumes.
     Snapshot(snapshot::Args),
+    /// Keep kinds of drives apart, so that each volume is on one kind.
+    Pool(pool::Args),
     /// Keep tenants apart, and give them quotas.
     Project(project::Args),
     /// List or purge what has been deleted and can still be brought back.
@@ -147,6 +151,7 @@ impl Command {
             Self::Local(local) => local.run(cluster),
             Self::Volume(args) => volume::run(args, cluster),
             Self::Snapshot(args) => snapshot::run(args, cluster),
+            Self::Pool(args) => pool::run(args, cluster),
             Self::Project(args) => project::run(args, cluster),
             Self::Trash(args) => trash::run(args, cluster),
             Self::Backup(args) => backup::run(args, cluster),

@@ -9,6 +9,7 @@ use holdfast_manager::api::{NewProject, NewQuota, NewVolume, ProjectInfo, Projec
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 
+use super::pool::Placing;
 use crate::listing::{print_json, print_table};
 use crate::units::{format_if_known, format_size, parse_duration, parse_size};
 
@@ -34,7 +35,7 @@ enum Action {
     /// Describe one project.
     Show { name: String },
     /// Change a project. What is not named stays. A quota below its present use takes nothing away.
-    #[command(group = clap::ArgGroup::new("some").args(["quota", "max_volumes", "max_snapshots", "keep_trash"]).required(true).multiple(true))]
+    #[command(group = clap::ArgGroup::new("some").args(["quota", "tier_quota", "max_volumes", "max_snapshots", "keep_trash"]).required(true).multiple(true))]
     Set {
         name: String,
         #[command(flatten)]
@@ -49,6 +50,9 @@ struct Settings {
     /// The most that its volumes' sizes may add up to, such as 10T, or `none`. The trash counts.
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_limit(text, parse_size))]
     quota: Option<Limit>,
+    /// The same for its volumes in one tier, such as nvme=2T or nvme=none. Repeat it for each tier.
+    #[arg(long, value_name = "TIER=SIZE", value_parser = parse_tier_quota)]
+    tier_quota: Vec<(String, Limit)>,
     /// The most volumes, or `none`.
     #[arg(long, value_name = "N", value_parser = |text: &str| parse_limit(text, parse_count))]
     max_volumes: Option<Limit>,
@@ -67,6 +71,11 @@ fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Lim
     (!is_lifted).then(|| parse(text)).transpose()
 }
 
+fn parse_tier_quota(text: &str) -> Result<(String, Limit), String> {
+    let (tier, size) = text.split_once('=').ok_or("write it as TIER=SIZE")?;
+    Ok((tier.to_owned(), parse_limit(size, parse_size)?))
+}
+
 fn parse_count(text: &str) -> Result<u64, String> {
     text.trim().parse().map_err(|_| format!("`{text}` is neither a whole number nor `none`"))
 }
@@ -75,7 +84,11 @@ impl From<Settings> for ProjectSettings {
     fn from(it: Settings) -> Self {
         let quota =
             NewQuota { size_bytes: it.quota, volumes: it.max_volumes, snapshots: it.max_snapshots };
-        Self { quota, trash_seconds: it.keep_trash.map(|it| it.as_secs_f64().ceil() as u64) }
+        Self {
+            quota,
+            tier_quotas: it.tier_quota.into_iter().collect(),
+            trash_seconds: it.keep_trash.map(|it| it.as_secs_f64().ceil() as u64),
+        }
     }
 }
 
@@ -91,6 +104,12 @@ pub struct Owner {
     /// The serial number that its guest sees, of up to 20 characters. [default: the start of its name]
     #[arg(long)]
     serial: Option<String>,
+    #[command(flatten)]
+    placing: Placing,
+    /// The gateway that is expected to attach it. Volumes that name the same one are placed so that their
+    /// empty flushes share messages. Any other can still attach it.
+    #[arg(long, value_name = "GATEWAY")]
+    hypervisor: Option<String>,
 }
 
 pub fn parse_label(text: &str) -> Result<(String, String), &'static str> {
@@ -99,8 +118,18 @@ pub fn parse_label(text: &str) -> Result<(String, String), &'static str> {
 }
 
 impl From<Owner> for NewVolume {
-    fn from(Owner { project, labels, serial }: Owner) -> Self {
-        Self { project, serial, labels: labels.into_iter().collect(), ..Self::default() }
+    fn from(
+        Owner { placing: Placing { pool, tier }, project, labels, serial, hypervisor }: Owner,
+    ) -> Self {
+        Self {
+            pool,
+            tier,
+            project,
+            serial,
+            hypervisor,
+            labels: labels.into_iter().collect(),
+            ..Self::default()
+        }
     }
 }
 
@@ -112,10 +141,14 @@ pub fn run(Args { json, action }: Args, cluster: Option<&Path>) -> Result<()> {
     };
     match action {
         Action::Create { name, settings } => {
-            let ProjectSettings { quota, trash_seconds } = settings.into();
+            let ProjectSettings { quota, tier_quotas, trash_seconds } = settings.into();
             let new = NewProject {
                 name,
                 quota: quota.over(Quota::default()),
+                tier_quotas: tier_quotas
+                    .into_iter()
+                    .filter_map(|(tier, it)| Some((tier, it?)))
+                    .collect(),
                 trash_seconds,
                 token: None,
             };
@@ -138,7 +171,14 @@ pub fn run(Args { json, action }: Args, cluster: Option<&Path>) -> Result<()> {
         Action::Show { name } => {
             let project = client.show_project(&name)?;
             let fields = FIELDS.into_iter().zip(row(&project)).chain([("id", project.id)]);
-            print_table(fields.map(|(label, value)| [label.to_owned(), value]))
+            let has_choice = project.tiers.len() > 1;
+            let tiers = project.tiers.iter().filter(|it| has_choice || it.1.quota_bytes.is_some());
+            let tiers = tiers.map(|(tier, it)| {
+                let most =
+                    it.quota_bytes.map(|it| format!("/{}", format_size(it))).unwrap_or_default();
+                [format!("size in {tier}"), format_size(it.charged_bytes) + &most]
+            });
+            print_table(fields.map(|(label, value)| [label.to_owned(), value]).chain(tiers))
         }
     }
 }

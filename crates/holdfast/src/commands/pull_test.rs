@@ -23,6 +23,7 @@ pub enum Step {
         sync: SyncMethodFlag,
     },
     /// Read the receipts from stdin, and fail if the drive has lost a write that it had flushed.
+    /// Also says whether the cut was clean.
     Check { path: PathBuf },
 }
 
@@ -32,6 +33,7 @@ impl Step {
         let mut drive = holdfast_drive::open(path, Kind::File)?;
         if let Self::Write { force, sync, .. } = self {
             let sync_method = drive.sync_method(sync.wanted());
+            eprintln!("Writing up to 4 GiB first.");
             let mut writer = Writer::start(&mut *drive, entropy(), sync_method, force)?;
             if sync_method == SyncMethod::Fua {
                 eprintln!("Checkpoints rely on barriers, so also test with --sync-method barrier.");
@@ -50,7 +52,8 @@ impl Step {
             }
         }
         let last = last.context("stdin has no receipt; give it what `pull-test write` printed")?;
-        let findings @ Findings { checked, lost } = pull_test::check(&mut *drive, last)?;
+        let findings @ Findings { checked, lost, torn, garbled } =
+            pull_test::check(&mut *drive, last)?;
         if as_json {
             print_json(&findings)?;
         }
@@ -61,6 +64,16 @@ impl Step {
              are its own receipts, do not use this model with this firmware and cache setting"
         );
         eprintln!("All of the last {checked} flushed writes are there.");
+        match garbled {
+            0 => eprintln!(
+                "This cut was clean: every sector is old or new, and {torn} blocks have both. If all \
+                 cuts of this model are, it may be given --tears cleanly."
+            ),
+            _ => eprintln!(
+                "This model tears dirtily: {garbled} blocks are garbled or unreadable. It is safe to \
+                 use, but do not give it --tears cleanly."
+            ),
+        }
         Ok(())
     }
 }

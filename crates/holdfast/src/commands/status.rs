@@ -6,11 +6,13 @@
 use std::path::Path;
 use std::time::Duration;
 
-use holdfast_manager::api::{DriveCondition, DriveStatus, Duty, PeerStatus, Severity, Status};
+use holdfast_manager::api::{
+    DEFAULT_POOL, DriveCondition, DriveStatus, Duty, PeerStatus, Severity, Status,
+};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::client::Client;
 
-use crate::listing::{print_json, print_table, word};
+use crate::listing::{print_json, print_table, table, word};
 use crate::units::{format_size, parse_duration};
 
 /// In a larger cluster only the drives in trouble are listed, unless all are asked for.
@@ -50,6 +52,10 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         return print_json(&status);
     }
     print_table(summary(&status).into_iter().map(|line| [line]))?;
+    let has_pools = status.pools.iter().any(|it| it.name != DEFAULT_POOL);
+    if has_pools {
+        print_table([Default::default()].into_iter().chain(super::pool::table(&status.pools)))?;
+    }
     let all = args.drives || status.drives.len() <= FEW_DRIVES;
     let troubled = |drive: &DriveStatus| state(drive) != word(&DriveCondition::Up);
     let rows: Vec<_> = status.drives.iter().filter(|d| all || troubled(d)).map(row).collect();
@@ -58,7 +64,13 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     }
     let heading =
         ["RACK", "SERVER", "STATE", "USED", "SIZE", "GROUPS", "LEADS", "REPAIRED", "SLOT"];
-    print_table([Default::default(), heading.map(String::from)].into_iter().chain(rows))
+    let lines = table([heading.map(String::from)].into_iter().chain(rows));
+    let listed = status.drives.iter().filter(|d| all || troubled(d));
+    let pools = ["POOL"].into_iter().chain(listed.map(|it| it.pool.as_deref().unwrap_or("-")));
+    let row = |(line, pool): (&str, &str)| {
+        [line.to_owned(), if has_pools { pool } else { "" }.to_owned()]
+    };
+    print_table([Default::default()].into_iter().chain(lines.lines().zip(pools).map(row)))
 }
 
 pub fn wait(wait: Wait, cluster: Option<&Path>) -> anyhow::Result<()> {

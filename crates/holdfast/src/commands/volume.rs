@@ -324,13 +324,16 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             changed(client.limit(&name, limits.into())?, "Changed the limits of")
         }
         Action::Clone { snapshot, name, cache, owner, protect } => {
-            let NewVolume { project, labels, serial, .. } = owner.into();
+            let NewVolume { pool, tier, project, labels, serial, hypervisor, .. } = owner.into();
             let new = NewClone {
                 name,
                 cache: cache.map(Into::into),
+                pool,
+                tier,
                 project,
                 labels,
                 serial,
+                hypervisor,
                 protected: protect,
                 token: None,
             };

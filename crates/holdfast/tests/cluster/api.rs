@@ -170,6 +170,7 @@ pub fn try_every_operation(cluster: Cluster) -> Result<Times> {
         .collect();
     volumes_and_snapshots(&mut api)?;
     attachments(&mut api)?;
+    pools(&mut api)?;
     projects_and_trash(&mut api)?;
     places(&mut api)?;
     api.ask("setBalancer", &[], json!({"paused": true}))?;
@@ -245,6 +246,14 @@ fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
     api.ask("deleteSnapshot", &["db", "then", &id(&snapshot)], Value::Null)?;
     api.ask("deleteVolume", &["db", &id(&volume)], Value::Null)?;
     api.twice("showVolume", db, Value::Null, 404).map(drop)
+}
+
+fn pools(api: &mut Api) -> Result<()> {
+    api.ask("createPool", &[], json!({"name": "fast", "tier": "nvme", "token": 1}))?;
+    api.ask("setPool", &["fast"], json!({"tier": "flash"}))?;
+    api.ask("showPool", &["fast"], Value::Null)?;
+    api.ask("listPools", &[], Value::Null)?;
+    api.ask("deletePool", &["fast"], Value::Null).map(drop)
 }
 
 fn projects_and_trash(api: &mut Api) -> Result<()> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Drives, Role, Spec};
-use holdfast_drive::sim::{Faults, counters, set_faults};
+use holdfast_drive::sim::{Cut, Faults, counters, set_faults};
 use holdfast_verify::Activity;
 
 use crate::support::{loaded, spec, spec_with};
@@ -33,6 +33,18 @@ fn all_servers_lose_power() -> Result<()> {
     let unanswered = guests_survive(slow_flushes(), Cluster::cut_servers)?;
     assert_eq!(unanswered, 0, "the guests' connections should have held");
     Ok(())
+}
+
+#[test]
+fn all_servers_lose_power_on_drives_that_tear_cleanly() -> Result<()> {
+    let spec = Spec { cut: Cut::Clean, ..spec_with("--sim-latency 40ms --tears cleanly") };
+    let strike = |cluster: &mut Cluster, round| {
+        let status = cluster.status()?;
+        let mut tears = status.drives.iter().filter_map(|it| it.tears.as_deref()).peekable();
+        assert!(tears.peek().is_some() && tears.all(|it| it == "cleanly"), "{status:?}");
+        cluster.cut_servers(round)
+    };
+    guests_survive(spec, strike).map(drop)
 }
 
 #[test]

@@ -12,9 +12,17 @@ const PANEL: &str = "project-panel";
 
 /// Those change by themselves, as the drives report.
 fn without_measurements(mut listing: Value) -> Value {
-    for item in listing.as_array_mut().into_iter().flatten() {
-        ["used_bytes", "freeable_bytes", "room_bytes"].iter().for_each(|it| item[it] = Value::Null);
-    }
+    let parts: Vec<&mut Value> = match &mut listing {
+        Value::Array(items) => items.iter_mut().collect(),
+        Value::Object(fields) => {
+            fields.retain(|name, _| {
+                !["used_bytes", "freeable_bytes", "room_bytes"].contains(&&**name)
+            });
+            fields.values_mut().collect()
+        }
+        _ => Vec::new(),
+    };
+    parts.into_iter().for_each(|part| *part = without_measurements(part.take()));
     listing
 }
 

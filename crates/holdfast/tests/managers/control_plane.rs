@@ -24,6 +24,7 @@ impl ControlPlane {
     pub fn start() -> Result<Self> {
         let dir = tempfile::tempdir()?;
         let shape = Shape {
+            pools: Vec::new(),
             racks: 3,
             servers_per_rack: 1,
             drives_per_server: 1,
@@ -32,6 +33,7 @@ impl ControlPlane {
             drive_bytes: 1 << 30,
             drive_kind: DriveKind::Sim,
             drive_dir: None,
+            tears_cleanly: false,
             sim_latency: None,
             rebuild_grace: None,
             encryption: Default::default(),

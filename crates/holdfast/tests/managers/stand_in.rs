@@ -199,6 +199,7 @@ impl StandIn {
             is_duplicate: false,
             starter: Default::default(),
             past: Default::default(),
+            pool: Default::default(),
             map_versions: Default::default(),
             nonce: 0,
             server: format!("server{}", self.number),
@@ -244,6 +245,7 @@ impl StandIn {
         let describe = |&drive: &DriveId| DriveReport {
             start: Default::default(),
             blocks_beyond: 0,
+            tears: Default::default(),
             arrival: None,
             slot: drive.to_string(),
             drive: Some(drive),

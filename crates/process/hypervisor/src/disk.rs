@@ -104,8 +104,10 @@ impl Disk {
                 ]
             }
         };
+        // Otherwise all the guest's disks share QEMU's main loop, with each other and with its monitor.
+        options.push(("-object", format!("iothread,id={node}-io")));
         let device = format!(
-            "virtio-blk-pci,id={target},drive={node},write-cache=on,\
+            "virtio-blk-pci,id={target},drive={node},iothread={node}-io,write-cache=on,\
              physical_block_size=4096,werror=stop,rerror=stop,serial={serial}"
         );
         options.push(("-device", device));

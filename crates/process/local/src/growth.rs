@@ -17,7 +17,13 @@ use crate::{LAYOUT, Layout, LocalCluster, Role, write_durably};
 
 impl LocalCluster {
     /// Gives the new server's name. It has yet to be started. The rack may be a new one.
-    pub fn add_server(&mut self, rack: &str, drives: u16, drive_bytes: u64) -> Result<String> {
+    pub fn add_server(
+        &mut self,
+        rack: &str,
+        pool: Option<String>,
+        drives: u16,
+        drive_bytes: u64,
+    ) -> Result<String> {
         check_drives(drives.into(), drive_bytes)?;
         let dir = self.dir.clone();
         self.change_layout(|layout| {
@@ -33,6 +39,7 @@ impl LocalCluster {
             let shards = ports.take(layout.shape.shards_for(drives)?)?;
             let server = Member {
                 role: Role::Server,
+                pool,
                 number: last.unwrap_or(0) + 1,
                 rack: Some(rack.to_owned()),
                 addresses: shards.map(|port| (host, port).into()).collect(),

@@ -37,6 +37,9 @@ pub struct Shape {
     pub drive_kind: DriveKind,
     pub drive_dir: Option<PathBuf>,
     pub sim_latency: Option<String>,
+    /// What new drives are declared to do.
+    #[serde(default)]
+    pub tears_cleanly: bool,
     pub rebuild_grace: Option<String>,
     pub encryption: Encryption,
     /// Where a rack's processes listen, if not on loopback.
@@ -49,6 +52,9 @@ pub struct Shape {
     /// Further settings for every process of a role, by `ROLE.SETTING`.
     #[serde(default)]
     pub settings: BTreeMap<String, String>,
+    /// Each has as many servers again as the default pool, with its own [`Self::sim_latency`] if it names one.
+    #[serde(default)]
+    pub pools: Vec<(String, Option<String>)>,
 }
 
 impl Shape {
@@ -58,7 +64,7 @@ impl Shape {
         ensure!(self.gateways > 0, "--gateways must be at least 1");
         ensure!(self.shards_per_server != Some(0), "--shards-per-server must be at least 1");
         check_drives(self.drives_per_server.into(), self.drive_bytes)?;
-        if let Some(latency) = &self.sim_latency {
+        for latency in self.pools.iter().flat_map(|it| &it.1).chain(&self.sim_latency) {
             ensure!(self.drive_kind == DriveKind::Sim, "--sim-latency needs --drive-kind sim");
             latency.parse::<Latency>().map_err(anyhow::Error::msg)?;
         }
@@ -72,6 +78,11 @@ impl Shape {
         }
         let mut named = self.rack_addresses.keys().chain(self.rack_prefixes.keys());
         named.try_for_each(|rack| self.check_rack(rack))
+    }
+
+    pub(crate) fn sim_latency_in(&self, pool: Option<&str>) -> Option<&String> {
+        let own = self.pools.iter().find(|it| Some(&*it.0) == pool).and_then(|it| it.1.as_ref());
+        own.or(self.sim_latency.as_ref())
     }
 
     pub(crate) fn check_rack(&self, rack: &str) -> Result<()> {
@@ -134,6 +145,9 @@ pub(crate) struct Member {
     /// The size of each of a server's drives, if they are not as the shape says.
     pub drive_bytes: Option<Vec<u64>>,
     pub metrics: Option<SocketAddr>,
+    /// That of a server's drives, if it is not the default one.
+    #[serde(default)]
+    pub pool: Option<String>,
 }
 
 impl Member {
@@ -151,11 +165,12 @@ pub(crate) struct Layout {
 impl Layout {
     pub fn plan(shape: Shape, ports: &mut Ports) -> Result<Self> {
         let shards = shape.shards_for(shape.drives_per_server)?;
-        let mut members = Vec::new();
+        let (mut members, in_a_pool) =
+            (Vec::new(), shape.racks.saturating_mul(shape.servers_per_rack));
         for (role, count, port_count) in [
             (Role::Etcd, THREE, 2),
             (Role::Manager, THREE, 2),
-            (Role::Server, shape.racks.saturating_mul(shape.servers_per_rack), shards),
+            (Role::Server, in_a_pool.saturating_mul(1 + shape.pools.len()), shards),
             (Role::Gateway, shape.gateways, 0),
         ] {
             for number in 1..=count {
@@ -165,7 +180,18 @@ impl Layout {
                 let addresses = ports.take(port_count)?.map(|port| (host, port).into()).collect();
                 let metrics =
                     ports.take((role != Role::Etcd).into())?.next().map(|port| (host, port).into());
-                members.push(Member { role, number, rack, addresses, metrics, drive_bytes: None });
+                let pool =
+                    ((number - 1) / in_a_pool).checked_sub(1).filter(|_| role == Role::Server);
+                let pool = pool.map(|it| shape.pools[it].0.clone());
+                members.push(Member {
+                    role,
+                    number,
+                    rack,
+                    addresses,
+                    metrics,
+                    drive_bytes: None,
+                    pool,
+                });
             }
         }
         Ok(Self { shape, members })

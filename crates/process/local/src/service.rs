@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use holdfast_manager::api::{DriveCondition, DriveStatus, Status};
+use holdfast_manager::api::{DriveCondition, DriveStatus, Duty, Status};
 use holdfast_runtime::client::Client;
 
 use crate::LocalCluster;
@@ -30,6 +30,18 @@ impl LocalCluster {
                 }
             }
             self.layout.members.iter().try_for_each(|member| self.check_running(member))?;
+            for (name, _) in &self.shape().pools {
+                let is_awaited =
+                    |it: &DriveStatus| it.pool.as_ref() == Some(name) && it.duty == Duty::InService;
+                if let Ok(status) = &status
+                    && status.map_current
+                    && status.drives.iter().any(is_awaited)
+                    && status.pools.iter().all(|it| it.name != *name)
+                {
+                    // It is tried again in the next round.
+                    client.create_pool(name, None).ok();
+                }
+            }
             let complaint = match status {
                 Ok(status) if self.serves(&status) && self.is_whole(&status) => return Ok(()),
                 Ok(status) if self.serves(&status) && began.elapsed() > HEALTH_LIMIT => {

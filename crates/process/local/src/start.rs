@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use holdfast_block::DriveId;
 use holdfast_drive::Kind;
 use holdfast_drive::sim::Latency;
+use holdfast_offline::NewStore;
 use holdfast_runtime::{HeldReloads, entropy, host_id};
 use holdfast_store::{Identity, Owner};
 
@@ -78,7 +79,13 @@ impl LocalCluster {
         let identity = Identity { cluster, drive: DriveId(entropy()), key };
         if let Ok(mut drive) = holdfast_drive::open(path, Kind::File) {
             let owner = Owner::new(&host, &server.name());
-            holdfast_offline::format_if_blank(&mut *drive, identity, owner).ok();
+            let new = NewStore {
+                identity,
+                owner,
+                pool: server.pool.clone().unwrap_or_default(),
+                tears_cleanly: self.shape().tears_cleanly,
+            };
+            holdfast_offline::format_if_blank(&mut *drive, new).ok();
         }
         Ok(())
     }
@@ -123,7 +130,7 @@ impl LocalCluster {
                 set!("shards", member.addresses.len());
                 set!("drive", self.drives(member));
                 set!("drive-kind", shape.drive_kind);
-                if let Some(latency) = &shape.sim_latency {
+                if let Some(latency) = shape.sim_latency_in(member.pool.as_deref()) {
                     set!("sim-latency", latency);
                 }
             }

@@ -66,7 +66,7 @@ impl LocalCluster {
     }
 
     /// A victim that is already stopped still loses its drives' caches, or its host's memory.
-    pub fn power_cut(&self, victims: &Victims, seed: u64) -> Result<Vec<Cut>> {
+    pub fn power_cut(&self, victims: &Victims, kind: sim::Cut, seed: u64) -> Result<Vec<Cut>> {
         ensure!(
             self.shape().drive_kind == DriveKind::Sim,
             "a power cut needs drives whose cache can be taken away; make the cluster with \
@@ -92,7 +92,7 @@ impl LocalCluster {
         }
         let drives = members.iter().flat_map(|member| self.drives(member));
         let cut = |(index, drive): (u64, PathBuf)| {
-            Ok(Cut { report: sim::power_cut(&drive, seed ^ index << 32)?, drive })
+            Ok(Cut { report: sim::power_cut(&drive, kind, seed ^ index << 32)?, drive })
         };
         (0..).zip(drives).filter(|(_, drive)| drive.exists()).map(cut).collect()
     }

@@ -47,7 +47,12 @@ mod tests {
             let mut format = |force| {
                 let key = ChecksumKey::new([7; 32]);
                 let identity = Identity { cluster: ClusterId(1), drive: DriveId(1), key };
-                crate::format(&mut drive, identity, Owner::new("host", "server"), force)
+                let owner = Owner::new("host", "server");
+                crate::format(
+                    &mut drive,
+                    crate::NewStore { identity, owner, pool: String::new(), tears_cleanly: false },
+                    force,
+                )
             };
             assert!(matches!(format(false), Err(Error::NotBlank { .. })));
             format(true).unwrap();

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use holdfast_block::{BLOCK_BYTES, ClusterId, Time};
 use holdfast_drive::{Drive, SyncMethod, blocking};
+use holdfast_replica::Tears;
 use holdfast_store::{
     Audit, Format, Identify, Identity, Label, Layout, OpenError, Owner, Store, Tuning,
 };
@@ -23,9 +24,13 @@ pub struct Summary {
     pub format: u32,
     /// `None` on a drive of release 1, which goes to the first server that lists it.
     pub owner: Option<Owner>,
+    pub pool: String,
     pub size_bytes: u64,
     /// What a server would choose for this drive on this machine.
     pub sync_method: SyncMethod,
+    pub tears: Tears,
+    /// The blocks of each, with that sync method.
+    pub shadow_places: Vec<Vec<u64>>,
     pub capacity_bytes: u64,
     /// Includes overwritten data that is still in the journal.
     pub used_bytes: u64,
@@ -46,15 +51,20 @@ pub struct GroupSummary {
     pub metadata_rows: usize,
 }
 
+/// What a format records.
+pub struct NewStore {
+    pub identity: Identity,
+    pub owner: Owner,
+    /// Empty if none is named.
+    pub pool: String,
+    /// As for [`declare`](crate::declare).
+    pub tears_cleanly: bool,
+}
+
 /// Writes an empty store. Without `force`, only onto a blank drive.
-pub fn format(
-    drive: &mut dyn Drive,
-    identity: Identity,
-    owner: Owner,
-    force: bool,
-) -> Result<Summary, Error> {
+pub fn format(drive: &mut dyn Drive, new: NewStore, force: bool) -> Result<Summary, Error> {
     if force {
-        let format = new_format(drive, identity, owner)?;
+        let format = new_format(drive, new)?;
         claim(drive)?;
         crate::signatures::erase(drive)?;
         blocking::run(drive, &mut Time(0), format)?;
@@ -63,19 +73,15 @@ pub fn format(
     if identify(drive, None) == Err(OpenError::Blank) {
         blank::ensure_zeros(drive)?;
     }
-    if !format_if_blank(drive, identity, owner)? {
+    if !format_if_blank(drive, new)? {
         return Err(Error::NotBlank { holds: contents(inspect(drive)) });
     }
     inspect(drive)
 }
 
 /// For a file of our own making. Says whether it was unsigned, or half formatted.
-pub fn format_if_blank(
-    drive: &mut dyn Drive,
-    identity: Identity,
-    owner: Owner,
-) -> Result<bool, Error> {
-    let format = new_format(drive, identity, owner)?;
+pub fn format_if_blank(drive: &mut dyn Drive, new: NewStore) -> Result<bool, Error> {
+    let format = new_format(drive, new)?;
     let format = match identify(drive, None) {
         Err(OpenError::Blank) => format,
         Err(OpenError::HalfFormatted) => format.resumed(),
@@ -85,8 +91,16 @@ pub fn format_if_blank(
     Ok(true)
 }
 
-fn new_format(drive: &dyn Drive, identity: Identity, owner: Owner) -> Result<Format, OpenError> {
-    Format::owned_by(Some(owner), drive.blocks(), identity, Tuning::for_drive(drive.blocks()))
+fn new_format(drive: &dyn Drive, new: NewStore) -> Result<Format, OpenError> {
+    let blocks = drive.blocks();
+    let format = Format::in_pool(
+        &new.pool,
+        Some(new.owner),
+        blocks,
+        new.identity,
+        Tuning::for_drive(blocks),
+    )?;
+    Ok(if new.tears_cleanly { format.tearing_cleanly() } else { format })
 }
 
 /// Reads only the superblocks. A drive of another cluster is refused, if one is given.
@@ -178,8 +192,11 @@ fn summarise(format: u32, store: &Store, sync_method: SyncMethod, started: Insta
         cluster: store.identity().cluster.to_string(),
         format,
         owner: store.owner().cloned(),
+        pool: Some(store.pool()).filter(|it| !it.is_empty()).unwrap_or("default").to_owned(),
         size_bytes: bytes(store.layout().blocks),
         sync_method,
+        tears: holdfast_replica::tears(store),
+        shadow_places: store.proof().places(store.layout()),
         capacity_bytes: bytes(store.space().capacity),
         used_bytes: bytes(store.space().used),
         objects: store.activity().objects,

@@ -1,11 +1,12 @@
 //! What `holdfast drive` does: one store, on one thread, with no server around it.
 //!
-//! Invariant: only [`format`], [`adopt`], [`bench`] and [`pull_test`] write to a drive. Looking never changes it.
+//! Invariant: only [`format`], [`adopt`], [`declare`], [`bench`] and [`pull_test`] write to a drive. Looking never changes it.
 
 mod adopt;
 pub mod bench;
 mod blank;
 mod claim;
+mod declare;
 mod examine;
 pub mod pull_test;
 mod running;
@@ -13,7 +14,11 @@ mod signatures;
 mod untouched;
 
 pub use adopt::adopt;
-pub use examine::{GroupSummary, Summary, check, format, format_if_blank, identify, inspect};
+pub use declare::declare;
+pub use examine::{
+    GroupSummary, NewStore, Summary, check, format, format_if_blank, identify, inspect,
+};
+pub use holdfast_replica::Tears;
 use holdfast_store::{Failure, OpenError, Refusal};
 pub use running::Running;
 

@@ -1,4 +1,4 @@
-//! Finds out whether a drive lies about flushes, with the help of someone who pulls its plug.
+//! Finds out whether a drive lies about flushes, and whether it tears cleanly, with the help of someone who pulls its plug.
 //!
 //! Invariant: a [`Receipt`] is given only once the drive has called every write that it counts durable,
 //! and each write's place and contents follow from its number. So a receipt is all a check needs.
@@ -6,7 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use holdfast_block::Time;
+use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_drive::{Buffer, Drive, DriveError, Operation, Request, SyncMethod, blocking};
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -24,6 +24,12 @@ const FEWEST_BLOCKS: u64 = 1 << 10;
 const LARGEST_BATCH: u64 = 32;
 /// Odd, so that it visits every place in a ring whose size is a power of two.
 const STRIDE: u64 = 0x9E37_79B9;
+/// Their product is 1 in any ring.
+const INVERSE_STRIDE: u64 = 0x144C_BC89;
+const _: () = assert!(STRIDE * INVERSE_STRIDE % MOST_BLOCKS == 1);
+/// The whole ring is written and read in runs of so many blocks.
+const RUN_BLOCKS: u64 = 256;
+const SECTOR_BYTES: usize = 512;
 
 /// The drive has said that the first `writes` writes of a run are durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +43,10 @@ pub struct Findings {
     pub checked: u64,
     /// Flushed writes that are gone, torn or unreadable.
     pub lost: u64,
+    /// Blocks with both old and new sectors, which a clean cut may leave.
+    pub torn: u64,
+    /// Blocks that are unreadable, or have a sector that is neither old nor new. A clean cut leaves none.
+    pub garbled: u64,
 }
 
 pub struct Writer<'a> {
@@ -71,6 +81,18 @@ impl<'a> Writer<'a> {
             ensure_blank(drive)?;
         }
         blocking::execute(drive, &mut now, Operation::Write { block: 0, buffer, fua: true })?;
+        // A lap before the first, whose numbers are negative, so that every sector's old contents are known.
+        for block in (1..=ring).step_by(RUN_BLOCKS as usize) {
+            let mut buffer = Buffer::zeroed(RUN_BLOCKS as usize);
+            for (offset, bytes) in (block - 1..).zip(buffer.chunks_mut(BLOCK_BYTES)) {
+                let number = (offset * INVERSE_STRIDE % ring).wrapping_sub(ring);
+                bytes.copy_from_slice(&contents(run, number));
+            }
+            blocking::execute(drive, &mut now, Operation::Write { block, buffer, fua: true })?;
+        }
+        if sync_method == SyncMethod::Barrier {
+            blocking::execute(drive, &mut now, Operation::Barrier)?;
+        }
         Ok(Self { drive, sync_method, now, receipt: Receipt { run, writes: 0 } })
     }
 
@@ -95,20 +117,57 @@ impl<'a> Writer<'a> {
     }
 }
 
-/// Reads the last writes that `receipt` counts. Older ones' places may have been in use at the cut.
+/// Looks for garbage anywhere, and for the last writes that the receipt counts. Older ones' places may have been
+/// in use at the cut.
 pub fn check(drive: &mut dyn Drive, Receipt { run, writes }: Receipt) -> Result<Findings, Error> {
     let (ring, mut now, mut findings) = (ring(drive)?, Time(0), Findings::default());
-    for number in writes.saturating_sub(ring / 2)..writes {
-        let is_kept = read(drive, &mut now, place(number, ring)).is_ok_and(|found| {
-            // The last receipts may not have left the machine, so a later write can be there.
-            let claims = number_in(&found);
-            let is_due = claims.checked_sub(number).is_some_and(|ahead| ahead % ring == 0);
-            is_due && *found == *contents(run, claims)
-        });
-        findings.checked += 1;
-        findings.lost += u64::from(!is_kept);
+    for first in (1..=ring).step_by(RUN_BLOCKS as usize) {
+        let buffer = Buffer::zeroed(RUN_BLOCKS as usize);
+        let all = blocking::execute(drive, &mut now, Operation::Read { block: first, buffer });
+        for (block, at) in (first..first + RUN_BLOCKS).zip((0..).step_by(BLOCK_BYTES)) {
+            let found = match &all {
+                Ok(all) => Ok(Buffer::copy_of(&all[at..][..BLOCK_BYTES])),
+                Err(_) => read(drive, &mut now, block),
+            };
+            let remains = found.map_or(Remains::Garbled, |it| Remains::of(&it, block, run, ring));
+            findings.torn += u64::from(remains == Remains::Torn);
+            findings.garbled += u64::from(remains == Remains::Garbled);
+            let age = writes.wrapping_sub(1).wrapping_sub((block - 1) * INVERSE_STRIDE) % ring;
+            if let Some(number) = writes.checked_sub(age + 1).filter(|_| age < ring / 2) {
+                // The last receipts may not have left the machine, so a later write can be there.
+                let is_kept = matches!(remains, Remains::Whole(it) if it as i64 >= number as i64);
+                findings.checked += 1;
+                findings.lost += u64::from(!is_kept);
+            }
+        }
     }
     Ok(findings)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Remains {
+    /// The write of that number.
+    Whole(u64),
+    Torn,
+    Garbled,
+}
+
+impl Remains {
+    fn of(found: &[u8], block: u64, run: u64, ring: u64) -> Self {
+        let number = number_in(found);
+        if place(number, ring) != block {
+            return Self::Garbled;
+        } else if *found == *contents(run, number) {
+            return Self::Whole(number);
+        }
+        let laps = [number.wrapping_sub(ring), number, number.wrapping_add(ring)];
+        let laps = laps.map(|number| contents(run, number));
+        let is_old_or_new = |(n, sector): (usize, &[u8])| {
+            laps.iter().any(|it| it[n * SECTOR_BYTES..].starts_with(sector))
+        };
+        let is_clean = found.chunks(SECTOR_BYTES).enumerate().all(is_old_or_new);
+        if is_clean { Self::Torn } else { Self::Garbled }
+    }
 }
 
 fn ring(drive: &dyn Drive) -> Result<u64, Error> {
@@ -170,7 +229,7 @@ impl FromStr for Receipt {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_drive::sim::{Faults, SimConfig, SimDrive};
+    use holdfast_drive::sim::{Cut, Faults, SimConfig, SimDrive};
 
     use super::*;
 
@@ -195,10 +254,33 @@ mod tests {
             for sync_method in [SyncMethod::Barrier, SyncMethod::Fua] {
                 assert_eq!(
                     pull(1, sync_method, Faults::default(), receipts_lost),
-                    Findings { checked: 512, lost: 0 }
+                    Findings { checked: 512, ..Findings::default() }
                 );
             }
         }
+    }
+
+    /// The power goes with a batch in the cache, in the first lap or a later one.
+    fn cut_in_a_commit(seed: u64, cut: Cut) -> Findings {
+        let mut drive = SimDrive::new(2000, SimConfig { seed, cut, ..SimConfig::default() });
+        let mut writer = Writer::start(&mut drive, seed, SyncMethod::Barrier, false).unwrap();
+        let receipt = (0..=seed % 2 * 100).map(|_| writer.commit().unwrap()).last().unwrap();
+        let now = writer.now;
+        drive.set_faults(Faults { ignored_barrier: 1.0, ..Faults::default() });
+        let sync_method = SyncMethod::Barrier;
+        Writer { drive: &mut drive, sync_method, now, receipt }.commit().unwrap();
+        let unreadable = drive.power_cut().unreadable;
+        let findings = check(&mut drive, receipt).unwrap();
+        assert!(findings.lost == 0 && findings.garbled >= unreadable, "{findings:?}");
+        findings
+    }
+
+    #[test]
+    fn only_a_drive_that_tears_dirtily_is_said_to() {
+        let [clean, dirty] = [Cut::Clean, Cut::Dirty]
+            .map(|cut| Vec::from_iter((0..30).map(|seed| cut_in_a_commit(seed, cut))));
+        assert!(clean.iter().all(|it| it.garbled == 0) && clean.iter().any(|it| it.torn > 0));
+        assert!(dirty.iter().filter(|it| it.garbled > 0).count() >= 5);
     }
 
     #[test]

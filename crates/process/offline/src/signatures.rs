@@ -71,7 +71,13 @@ mod tests {
         SIGNED.into_iter().for_each(|block| write(&mut drive, block, &SIGNATURE));
         let key = ChecksumKey::new([7; 32]);
         let identity = Identity { cluster: ClusterId(1), drive: DriveId(1), key };
-        crate::format(&mut drive, identity, Owner::new("host", "server"), true).unwrap();
+        let owner = Owner::new("host", "server");
+        crate::format(
+            &mut drive,
+            crate::NewStore { identity, owner, pool: String::new(), tears_cleanly: false },
+            true,
+        )
+        .unwrap();
         drive.power_cut();
         assert!(SIGNED.iter().all(|&block| *drive.image().block(block) != SIGNATURE));
     }

@@ -143,6 +143,11 @@ class Driver(driver.VolumeDriver):
         """What an earlier try left may be anything, such as half an image. Returns False if a tenant has it by now."""
         body |= {"name": volume.name, "token": secrets.randbits(64), **identity(volume)}
         body["labels"][TRY_LABEL] = ownership.current_try(volume)
+        if tier := self._tier(volume.volume_type_id):
+            body["tier"] = tier
+        # Cinder is not told which host will attach it, unless its creator says so.
+        if hypervisor := volume.metadata.get("holdfast:hypervisor"):
+            body["hypervisor"] = hypervisor
         try:
             self._api.post(target, **body)
         except api.Conflict:
@@ -197,6 +202,10 @@ class Driver(driver.VolumeDriver):
             self._api.post(path("volumes", volume.name, "reconnect"))
 
     def retype(self, context: Any, volume: objects.Volume, new_type: Any, diff: Any, host: Any) -> bool:
+        """A volume keeps its pool, so Cinder must copy it to reach another tier."""
+        tier = self._tier(new_type["id"])
+        if tier and tier != self._api.get(path("volumes", volume.name))["tier"]:
+            return False
         self._fit(volume.name, new_type["id"], volume.size)
         return True
 
@@ -225,6 +234,9 @@ class Driver(driver.VolumeDriver):
     ) -> Json:
         """It keeps the name that it was made with. The record that is deleted next gets only the keys given here."""
         return {"_name_id": new_volume.name_id, "provider_location": new_volume.provider_location}
+
+    def _tier(self, type_id: str | None) -> str | None:
+        return volume_types.get_volume_type_extra_specs(type_id).get("holdfast:tier") if type_id else None
 
     def _limits(self, type_id: str | None, gib: int) -> Json:
         return limits_of(volume_types.get_volume_type_qos_specs(type_id)["qos_specs"] if type_id else None, gib)

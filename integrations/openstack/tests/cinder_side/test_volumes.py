@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cinder import exception, objects
 from cinder.db import api as db
-from cinder.volume import group_types
+from cinder.volume import group_types, volume_types
 from holdfast_openstack import api
 from oslo_utils import timeutils
 
@@ -29,6 +29,12 @@ def test_a_volume_is_made_grown_and_purged(cinder, cluster):
     assert (shown["size_bytes"], shown["project"], shown["serial"]) == (3 * GIB, "openstack", volume.id[:20])
     twice(cinder.driver.delete_volume, volume)
     assert volume.name not in cluster.run("volume list") + cluster.run("trash list")
+
+
+def test_a_hypervisors_name_reaches_the_managers(cinder, cluster):
+    assert cluster.show(cinder.volume(metadata={"holdfast:hypervisor": "gateway1"}))["size_bytes"] == GIB
+    with pytest.raises(Exception, match="cannot name a gateway"):
+        cinder.volume(metadata={"holdfast:hypervisor": "no such"})
 
 
 def test_a_delete_can_go_to_the_trash(cinder, cluster):
@@ -97,6 +103,17 @@ def test_limits_follow_the_type_and_the_size(cinder, cluster):
 def test_a_limit_that_cannot_be_enforced_is_refused(cinder, qos, why):
     with pytest.raises(exception.InvalidQoSSpecs, match=why):
         cinder.volume(volume_type_id=cinder.type(**qos))
+
+
+def test_a_type_names_a_tier(cinder, cluster):
+    def of_tier(tier):
+        return volume_types.create(cinder.context, str(uuid.uuid4()), {"holdfast:tier": tier})["id"]
+
+    volume = cinder.volume(volume_type_id=of_tier("default"))
+    assert cluster.ask(f"volume show {volume.name}")["tier"] == "default"
+    assert not cinder.driver.retype(cinder.context, volume, {"id": of_tier("nvme")}, None, None)
+    with pytest.raises(Exception, match="no tier named"):
+        cinder.volume(volume_type_id=of_tier("nvme"))
 
 
 def test_capacity_is_the_clusters(cinder, cluster):

@@ -84,12 +84,17 @@ impl Cluster {
         Ok(())
     }
 
+    fn power_cut(&self, seed: u64) -> String {
+        let kind = if self.spec.cut == holdfast_drive::sim::Cut::Clean { " --clean" } else { "" };
+        format!("local power-cut --seed {seed}{kind}")
+    }
+
     /// Kills the processes together, and makes their drives lose what was not flushed.
     pub fn cut_power(&mut self, names: &[impl AsRef<str>], seed: u64) -> Result<()> {
         let victims = self.victims(names)?;
         match self.spec.drives {
             Drives::Sim => {
-                let mut command = self.command(&format!("local power-cut --seed {seed}"));
+                let mut command = self.command(&self.power_cut(seed));
                 shell::run(command.args(victims.iter().map(|victim| &victim.name)))?;
             }
             Drives::Cached => {
@@ -113,7 +118,7 @@ impl Cluster {
             return self.cut_power(&servers, seed);
         }
         let victims = self.victims(&servers)?;
-        self.run(&format!("local power-cut --servers --seed {seed}"))?;
+        self.run(&format!("{} --servers", self.power_cut(seed)))?;
         self.note_stopped(victims);
         Ok(())
     }
@@ -121,8 +126,7 @@ impl Cluster {
     /// `holdfast local power-cut --all`. The hypervisor goes too, so its guests must be rebooted.
     pub fn cut_everything(&mut self, seed: u64) -> Result<()> {
         let victims = self.victims(&self.names(|_| true)?)?;
-        let cut =
-            shell::attempt(&mut self.command(&format!("local power-cut --all --seed {seed}")))?;
+        let cut = shell::attempt(&mut self.command(&format!("{} --all", self.power_cut(seed))))?;
         anyhow::ensure!(cut.code == Some(0), "the cut failed: {}", cut.stderr);
         self.note_stopped(victims);
         Ok(())

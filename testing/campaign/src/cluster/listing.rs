@@ -85,6 +85,7 @@ pub struct DriveStatus {
     pub full: bool,
     pub groups: usize,
     pub counters: Counters,
+    pub tears: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

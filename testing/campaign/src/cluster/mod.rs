@@ -63,6 +63,8 @@ pub struct Spec {
     pub drives_per_server: usize,
     pub drive_bytes: u64,
     pub drives: Drives,
+    /// What a power cut does to simulated drives.
+    pub cut: holdfast_drive::sim::Cut,
     /// Whether each rack gets a network namespace, so that it can be cut off. Needs root.
     pub namespaces: bool,
     /// Whether servers log what their drives are in the middle of, for a [`Lookout`].
@@ -87,6 +89,7 @@ impl Spec {
             drives_per_server: 2,
             drive_bytes: 256 << 20,
             drives: Drives::Sim,
+            cut: Default::default(),
             namespaces: false,
             logs_activity: false,
             etcd_in_memory: true,

@@ -104,7 +104,7 @@ impl Cluster {
                 recover: holdfast_replica::recover_in_place,
                 claims: Default::default(),
                 place: 0,
-                entropy: u64::from(index) << 32,
+                entropy: (u64::from(index) + 1) << 32,
                 build: Default::default(),
             };
             let mut shard = Shard::new(now, config);
@@ -124,9 +124,12 @@ impl Cluster {
             groups_per_drive: 2,
             ..Default::default()
         };
+        let mut manager = Manager::new(now, manager, permits.clone(), 1);
+        // Without a council it has no vote, and could endorse no failover.
+        manager.expect_managers(0, [(0, "manager".to_owned())].into_iter());
         Self {
             shards: (1..=3).map(shard).collect(),
-            manager: Manager::new(now, manager, permits.clone(), 1),
+            manager,
             lane: start_lane(now, &key, gateway_info(HONEST), 1),
             outside: VecDeque::new(),
             tamper: Box::new(|_, outgoing| Some(outgoing)),
@@ -251,6 +254,7 @@ impl Cluster {
         };
         advance(Endpoint::Lane(lane_of(HONEST)), &mut self.lane);
         advance(MANAGER, &mut self.manager);
+        self.manager.look_here(now);
         let mut has_worked = self.etcd.serve(now, &mut self.manager);
         for (id, shard, drive) in &mut self.shards {
             advance(Endpoint::Shard(*id), shard);

@@ -248,6 +248,25 @@ impl Intruder {
     }
 }
 
+/// Otherwise a gateway that does not hear of it could go on flushing, by other groups' word of the same shards.
+#[test]
+fn a_primary_that_shuts_a_gateway_out_ends_its_stint() {
+    let mut it = Intruder::new();
+    let db = it.cluster.create("db", HOSTILE);
+    let stints = |it: &mut Intruder| {
+        let (signed, within) = (it.newest_permit(db), Duration::ZERO);
+        match it.on_a_stream(&signed, |epoch| Request::Check { epoch, id: 1, within }) {
+            Reply::Checked { stints, .. } => stints.all().to_vec(),
+            other => panic!("{other:?}"),
+        }
+    };
+    let before = stints(&mut it);
+    assert_eq!((before.len(), stints(&mut it)), (3, before.clone()));
+    it.detach("db");
+    it.attach("db", HOSTILE);
+    assert_ne!(stints(&mut it), before);
+}
+
 #[test]
 fn a_stream_reads_no_layer_that_its_volume_does_not_show() {
     let mut it = Intruder::new();

@@ -44,10 +44,8 @@ pub enum Rule {
     HandoverNeedsEveryOperation,
     /// The new primary numbers nothing until every copy has activated its epoch.
     HeirWaitsToWrite,
-    /// Nor does it call the streams' last writes saved before then.
-    HeirWaitsToReport,
-    /// A stream goes on after its last numbered write, and not after the last that was received.
-    QueuedWritesAreSentAgain,
+    /// A stream goes on after the last write that was reported saved, and not after the last that was received.
+    UnsavedWritesAreSentAgain,
 }
 
 /// How many of each event one run may contain.

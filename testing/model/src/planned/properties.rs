@@ -8,7 +8,7 @@ use crate::state::{Set, config_of};
 
 type Named = (&'static str, fn(&Planned, &State) -> bool);
 
-pub const ALWAYS: [Named; 5] = [
+pub const ALWAYS: [Named; 6] = [
     ("saved means saved, whoever answers", |model, state| {
         model.sets().all(|answering| is_sound(state, state.voters(&state.etcd, answering)))
     }),
@@ -18,6 +18,10 @@ pub const ALWAYS: [Named; 5] = [
         newest.is_none_or(|lead| {
             lead.handover.is_some() || lead.contents().has_writes_through(state.saved)
         })
+    }),
+    ("copies with one head have the same writes", |_, state| {
+        let contents = || state.drives.iter().map(|drive| drive.contents);
+        contents().all(|one| contents().all(|other| one.head != other.head || one == other))
     }),
     ("an old map serves no old data", an_old_map_serves_no_old_data),
     ("a power cut needs no operator", |_, state| {

@@ -119,8 +119,6 @@ pub struct Lead {
     pub is_serving: bool,
     pub log: [Option<Operation>; MOST_OPERATIONS],
     pub stream: Option<Stream>,
-    /// The stream's writes up to here came with a handover, and have yet to be reported.
-    pub inherited: u8,
     /// It has sent every copy the handover to this record, and numbers nothing more.
     pub handover: Option<Record>,
 }

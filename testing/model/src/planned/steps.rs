@@ -273,7 +273,7 @@ impl Planned {
         let (record, end) = (lead.handover?, lead.contents());
         let epoch = (record.config, 0);
         self.hear_from_peer(state, drive, record)?;
-        let own = &mut state.drives[drive];
+        let (own, saved) = (&mut state.drives[drive], state.saved);
         let is_promised = own.follows(lead.epoch) || !self.obeys(Rule::HandoverNeedsThePromise);
         let has_all =
             own.contents.head == end.head || !self.obeys(Rule::HandoverNeedsEveryOperation);
@@ -281,13 +281,12 @@ impl Planned {
         (own.promised, own.applied) = (epoch, Some(0));
         (own.activated, own.contents.head, own.unbroken) = (epoch, end.head, true);
         if usize::from(record.primary) == drive {
-            let resends = self.obeys(Rule::QueuedWritesAreSentAgain);
+            let resends = self.obeys(Rule::UnsavedWritesAreSentAgain);
             let stream = lead.stream.map(|it| {
-                let last = if resends { it.numbered } else { it.received };
+                let last = if resends { saved } else { it.received };
                 Stream { received: last, numbered: last, ..it }
             });
-            let inherited = stream.map_or(0, |stream| stream.numbered);
-            own.lead = Some(Lead { stream, inherited, ..Lead::new(epoch, &record, own.contents) });
+            own.lead = Some(Lead { stream, ..Lead::new(epoch, &record, own.contents) });
         }
         Some(())
     }
@@ -299,9 +298,6 @@ impl Planned {
             let is_active = |it: &Drive| it.follows(lead.epoch) && it.activated == lead.epoch;
             lead.is_serving |= lead.awaited.iter().all(|drive| is_active(&state.drives[drive]));
             if lead.stream.is_some_and(|stream| stream.opened_in == state.stream) {
-                if lead.is_serving || !self.obeys(Rule::HeirWaitsToReport) {
-                    state.saved = state.saved.max(std::mem::take(&mut lead.inherited));
-                }
                 for operation in lead.saved() {
                     if let Deed::Write(number) = operation.deed {
                         state.saved = state.saved.max(number);

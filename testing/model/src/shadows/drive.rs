@@ -7,7 +7,9 @@ use std::collections::{BTreeSet, HashSet};
 use super::recovery::{self, Recovered};
 use super::{Cut, Harms, Outcome, Proof, Rule, Shadows};
 
-pub const MOST_BATCHES: usize = 3;
+pub const MOST_BATCHES: usize = 4;
+const MOST_PLACES: u8 = 3;
+const FIRST_FRAME: usize = 3 + 2 * MOST_PLACES as usize;
 
 /// What a place holds. A frame is one block, so a batch's number is its place in the journal too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,6 +33,7 @@ pub enum Contents {
     Stamp {
         session: u8,
         at: u8,
+        durable: u8,
         sectors: u8,
     },
     /// Its session owns the journal from `first`, and says whether a recovery has dropped something.
@@ -48,12 +51,12 @@ pub enum Place {
     Frame(u8),
     Data(u8),
     Seal(u8),
-    /// One of the two places for shadows, and one of its two sectors.
+    /// One of the places for shadows, and one of its two sectors.
     Sector(u8, u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Disk([Contents; 7 + 2 * MOST_BATCHES]);
+pub struct Disk([Contents; FIRST_FRAME + 2 * MOST_BATCHES]);
 
 pub type Write = (Place, Contents);
 
@@ -63,8 +66,8 @@ impl Disk {
             Place::Superblock => 0,
             Place::Seal(n) => 1 + usize::from(n),
             Place::Sector(n, sector) => 3 + usize::from(2 * n + sector),
-            Place::Frame(n) => 7 + 2 * usize::from(n),
-            Place::Data(n) => 8 + 2 * usize::from(n),
+            Place::Frame(n) => FIRST_FRAME + 2 * usize::from(n),
+            Place::Data(n) => FIRST_FRAME + 1 + 2 * usize::from(n),
         }
     }
 
@@ -82,7 +85,7 @@ impl Disk {
         use Contents::*;
         let Superblock { session: last, first, proof, .. } = self.0[0] else { unreachable!() };
         let batches = (0..MOST_BATCHES as u8).flat_map(|n| [Place::Frame(n), Place::Data(n)]);
-        let sectors = (0..4).map(|n| Place::Sector(n / 2, n % 2));
+        let sectors = (0..2 * MOST_PLACES).map(|n| Place::Sector(n / 2, n % 2));
         for place in batches.chain(sectors).chain([0, 1].map(Place::Seal)) {
             self.0[Self::index(place)] = match (place, self.get(place)) {
                 // A drive with seals has given those places back to its data.
@@ -105,9 +108,11 @@ struct Journal {
     proof: Proof,
     written: u8,
     durable: u8,
-    /// Where the last seal or shadow ends, and whether it has yet to be durable.
+    /// Where the last seal or shadow ends, and the last that is durable with all before it.
     proven: u8,
-    is_proving: bool,
+    finished: u8,
+    /// A bit for the end of each that is in flight.
+    proving: u8,
     announced: u8,
     turn: u8,
 }
@@ -131,12 +136,12 @@ struct State {
 }
 
 pub fn search(model: &Shadows) -> BTreeSet<Outcome> {
-    assert!(usize::from(model.batches) <= MOST_BATCHES);
+    assert!(usize::from(model.batches) <= MOST_BATCHES && model.places <= MOST_PLACES);
     let proof = model.proofs[0];
     let superblock = Contents::Superblock { session: 0, first: 0, proof, doubts: false };
     let disk = Disk([Contents::Old; _]).with([(Place::Superblock, superblock)]);
     let first = State {
-        disk: disk.with(recovery::first_proofs(0, 0, proof)),
+        disk: disk.with(recovery::first_proofs(model, 0, 0, proof)),
         cache: Vec::new(),
         phase: Phase::Running(Journal::new(0, 0, proof)),
         reported: 0,
@@ -161,15 +166,34 @@ pub fn search(model: &Shadows) -> BTreeSet<Outcome> {
 
 impl Journal {
     fn new(session: u8, first: u8, proof: Proof) -> Self {
-        let [written, durable, proven, announced] = [first; 4];
-        Self { session, proof, written, durable, proven, is_proving: false, announced, turn: 0 }
+        let [written, durable, proven, finished, announced] = [first; 5];
+        Self { session, proof, written, durable, proven, finished, proving: 0, announced, turn: 0 }
     }
 
     fn stamp(&mut self, model: &Shadows, at: u8, sectors: u8) -> Vec<Write> {
-        let (place, stamp) = (self.turn, Contents::Stamp { session: self.session, at, sectors });
-        self.turn ^= u8::from(model.obeys(Rule::PlacesTakeTurns));
-        (self.proven, self.is_proving) = (at + sectors.min(1), true);
+        let durable =
+            if model.obeys(Rule::StampsSealOnlyWhatIsDurable) { self.durable } else { at };
+        let (place, stamp) =
+            (self.turn, Contents::Stamp { session: self.session, at, durable, sectors });
+        self.turn = (self.turn + u8::from(model.obeys(Rule::PlacesTakeTurns))) % model.places;
+        self.prove(at + sectors.min(1));
         (0..sectors.max(1)).map(|sector| (Place::Sector(place, sector), stamp)).collect()
+    }
+
+    fn prove(&mut self, end: u8) {
+        (self.proven, self.proving) = (end, self.proving | 1 << end);
+    }
+
+    fn has_a_free_place(&self, model: &Shadows) -> bool {
+        let places = if self.proof == Proof::Shadows { model.places } else { 2 };
+        self.proving.count_ones() + 1 < places.into()
+    }
+
+    /// The batches before `durable` are, and so is all that covers only those.
+    fn flushed(self, durable: u8) -> Self {
+        let ended = self.proving & ((2 << durable) - 1);
+        let finished = ended.checked_ilog2().map_or(self.finished, |end| end as u8);
+        Self { durable, finished, proving: self.proving - ended, ..self }
     }
 
     fn seal(&mut self, model: &Shadows) -> Option<Vec<Write>> {
@@ -177,14 +201,15 @@ impl Journal {
             Proof::Seals => self.announced.max(self.proven + 1),
             Proof::Shadows => self.durable.max(self.proven + 1),
         };
-        if self.is_proving || end > self.durable {
+        if !self.has_a_free_place(model) || end > self.durable {
             return None;
         } else if self.proof == Proof::Shadows {
             return Some(self.stamp(model, end, 0));
         }
         let seal = Contents::Seal { session: self.session, end, next_end: self.written };
         let place = Place::Seal(self.turn);
-        (self.proven, self.is_proving, self.announced) = (end, true, self.written);
+        self.prove(end);
+        self.announced = self.written;
         self.turn ^= 1;
         Some(vec![(place, seal)])
     }
@@ -194,8 +219,9 @@ impl State {
     fn run(&self, model: &Shadows, journal: Journal) -> Vec<Self> {
         let (session, at, mut next) = (journal.session, journal.written, Vec::new());
         let may_shadow = journal.proof == Proof::Shadows
-            && !journal.is_proving
-            && (journal.durable == at || !model.obeys(Rule::ShadowWaitsForEarlierBatches));
+            && journal.has_a_free_place(model)
+            && (journal.durable.max(journal.proven) == at
+                || !model.obeys(Rule::ShadowWaitsForEarlierBatches));
         // With no sectors it is a large batch.
         for sectors in (0..=2 * u8::from(may_shadow)).filter(|_| at < model.batches) {
             let mut journal = Journal { written: at + 1, ..journal };
@@ -211,12 +237,10 @@ impl State {
         if let Some(seal) = sealing.seal(model) {
             next.extend(self.write(sealing, &[seal]));
         }
-        // A barrier need not cover the last batches, unless one of them has a shadow.
-        for durable in journal.durable.max(journal.proven)..=journal.written {
-            if durable > journal.durable || journal.is_proving {
-                next.extend(self.flush(model, Journal { durable, is_proving: false, ..journal }));
-            }
-        }
+        // A barrier need not cover the last batches. That also stands for writes with FUA, which a cut may
+        // find finished in any order.
+        let flushed = (journal.durable..=journal.written).map(|durable| journal.flushed(durable));
+        next.extend(flushed.filter(|it| *it != journal).flat_map(|it| self.flush(model, it)));
         next
     }
 
@@ -234,12 +258,15 @@ impl State {
 
     fn flush(&self, model: &Shadows, journal: Journal) -> [Self; 2] {
         let is_early = journal.proof == Proof::Shadows && !model.obeys(Rule::LargeBatchIsSealed);
-        let reported = if is_early { journal.durable } else { journal.proven };
+        let reported = if is_early { journal.durable } else { journal.finished };
         let mut obeyed = Self { phase: Phase::Running(journal), reported, ..self.clone() };
         let mut ignored = obeyed.clone();
         ignored.harms.ignored_barriers += 1;
-        let is_later =
-            |it: &Write| matches!(it.0, Place::Frame(n) | Place::Data(n) if n >= journal.durable);
+        let is_later = |it: &Write| match *it {
+            (Place::Frame(n) | Place::Data(n), _) => n >= journal.durable,
+            (_, Contents::Stamp { at, sectors: 1.., .. }) => at >= journal.durable,
+            _ => false,
+        };
         obeyed.disk = self.disk.with(obeyed.cache.extract_if(.., |it| !is_later(it)));
         [obeyed, ignored]
     }
@@ -268,12 +295,14 @@ impl State {
     fn lie_dark(&self, model: &Shadows) -> Vec<Self> {
         let blocks = (0..self.begun).flat_map(|n| [Place::Frame(n), Place::Data(n)]);
         let mut places = Vec::from_iter(blocks.map(|it| vec![it]));
-        for n in 0..2 {
+        for n in 0..model.places {
             let both = [0, 1].map(|sector| Place::Sector(n, sector));
             if model.proofs.contains(&Proof::Shadows) {
                 places.extend([vec![both[0]], vec![both[1]], both.into()]);
             }
-            places.extend(model.proofs.contains(&Proof::Seals).then(|| vec![Place::Seal(n)]));
+            places.extend(
+                (n < 2 && model.proofs.contains(&Proof::Seals)).then(|| vec![Place::Seal(n)]),
+            );
         }
         let rotten = places.into_iter().map(|places| {
             let mut it = self.clone();

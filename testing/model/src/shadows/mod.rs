@@ -12,9 +12,11 @@ use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// A batch has a shadow only if all before it are durable, which its stamps then say.
+    /// A shadow's stamps seal only the batches that were durable when it was written.
+    StampsSealOnlyWhatIsDurable,
+    /// A batch has a shadow only if all before it are durable, or have their own.
     ShadowWaitsForEarlierBatches,
-    /// The two places take turns.
+    /// The places take turns, and all but one may be in flight.
     PlacesTakeTurns,
     /// A batch without a shadow is reported only behind a seal or a later shadow.
     LargeBatchIsSealed,
@@ -83,6 +85,8 @@ pub struct Shadows {
     pub without: Vec<Rule>,
     /// The drive begins with the first, and each recovery may choose any.
     pub proofs: Vec<Proof>,
+    /// For shadows. With more than two, they overlap.
+    pub places: u8,
     pub cut: Cut,
     pub batches: u8,
     pub cuts: u8,

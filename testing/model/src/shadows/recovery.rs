@@ -62,7 +62,8 @@ impl Remains<'_> {
 
     /// The batch and the length in a sector's stamp, if it is this session's.
     fn stamp(&self, place: u8, sector: u8) -> Option<(u8, u8)> {
-        let Contents::Stamp { session, at, sectors } = self.disk.get(Place::Sector(place, sector))
+        let Contents::Stamp { session, at, sectors, .. } =
+            self.disk.get(Place::Sector(place, sector))
         else {
             return None;
         };
@@ -70,7 +71,7 @@ impl Remains<'_> {
     }
 
     fn has_whole(&self, is_wanted: impl Fn(u8, u8) -> bool) -> bool {
-        (0..2).any(|place| {
+        (0..self.model.places).any(|place| {
             self.stamp(place, 0).is_some_and(|stamp @ (at, sectors)| {
                 is_wanted(at, sectors) && (sectors < 2 || self.stamp(place, 1) == Some(stamp))
             })
@@ -96,7 +97,14 @@ impl Remains<'_> {
     fn durable(&self) -> u8 {
         let frames = (0..MOST_BATCHES as u8).filter_map(|batch| self.frame(batch));
         let seals = self.seals().into_iter().map(|(end, _)| end);
-        let stamps = (0..4).filter_map(|n| self.stamp(n / 2, n % 2)).map(|(at, _)| at);
+        let stamps = (0..2 * self.model.places).filter_map(|n| {
+            match self.disk.get(Place::Sector(n / 2, n % 2)) {
+                Contents::Stamp { session, durable, .. } if session == self.session => {
+                    Some(durable)
+                }
+                _ => None,
+            }
+        });
         frames.chain(seals).chain(stamps).fold(self.first, u8::max)
     }
 
@@ -104,7 +112,7 @@ impl Remains<'_> {
         match (self.proof, &self.seals()[..]) {
             (Proof::Shadows, _) => {
                 self.model.obeys(Rule::GarbledShadowIsDoubted)
-                    && (0..2).any(|place| !self.shows_a_tear(place, batch))
+                    && (0..self.model.places).any(|place| !self.shows_a_tear(place, batch))
             }
             (Proof::Seals, []) => true,
             (Proof::Seals, &[(end, next_end)]) => batch <= end || batch < next_end,
@@ -123,11 +131,13 @@ impl Remains<'_> {
 }
 
 /// What a session writes before it takes a change.
-pub fn first_proofs(session: u8, end: u8, proof: Proof) -> Vec<Write> {
+pub fn first_proofs(model: &Shadows, session: u8, end: u8, proof: Proof) -> Vec<Write> {
     let seal = Contents::Seal { session, end, next_end: end };
     match proof {
         Proof::Seals => (0..2).map(|n| (Place::Seal(n), seal)).collect(),
-        Proof::Shadows => (0..4).map(|n| (Place::Sector(n / 2, n % 2), Contents::Old)).collect(),
+        Proof::Shadows => {
+            (0..2 * model.places).map(|n| (Place::Sector(n / 2, n % 2), Contents::Old)).collect()
+        }
     }
 }
 
@@ -162,7 +172,7 @@ pub fn plan(model: &Shadows, disk: &Disk, next_session: u8, next_proof: Proof) -
         rounds.rotate_left(1);
     }
     let at = if model.obeys(Rule::PlacesAreStampedLast) { rounds.len() } else { 0 };
-    rounds.insert(at, first_proofs(session, end, proof));
+    rounds.insert(at, first_proofs(model, session, end, proof));
     rounds.retain(|round| !round.is_empty());
     rounds.reverse();
     Recovered { end, proof, rounds, doubts, has_lost_history }

@@ -8,6 +8,7 @@
 
 mod errors;
 mod fencing;
+mod pauses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,6 +23,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::errors::Errors;
 use self::fencing::{Breach, Fencing};
+use self::pauses::Pauses;
 use crate::opened::Opened;
 use crate::world::World;
 
@@ -32,7 +34,7 @@ const EVENTS_PER_BLOCK: u64 = 12;
 pub struct Auditor {
     /// The newest that any manager has seen.
     records: BTreeMap<GroupId, GroupRecord>,
-    /// A different record with the same config. Only an etcd that forks or goes back can make one.
+    /// A different record of the same edition. Only an etcd that forks or goes back can make one.
     rivals: BTreeMap<GroupId, GroupRecord>,
     member_changes: BTreeMap<GroupId, u32>,
     slots: BTreeMap<DriveId, usize>,
@@ -43,7 +45,7 @@ pub struct Auditor {
     /// Each drive that a group has ever gone on without, and from which write.
     overruled: BTreeSet<(GroupId, DriveId, Version)>,
     /// Writes of data that are not yet reported durable, with their numbers.
-    sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
+    sent: FxHashMap<(StreamId, Epoch), VecDeque<(u64, Data)>>,
     /// Those among them that the primary has yet to merge, by the id of its answer.
     padded: FxHashMap<(StreamId, u64), Write>,
     /// Saying so again vouches for no change that has been made to the fence since.
@@ -53,6 +55,7 @@ pub struct Auditor {
     claims: Vec<Claim>,
     errors: Errors,
     pub fencing: Fencing,
+    pub pauses: Pauses,
     breaches: Vec<Breach>,
     /// The last epoch that each copy was found to have activated, so that no budget goes on it again.
     activated: BTreeMap<(DriveId, GroupId), Epoch>,
@@ -63,12 +66,13 @@ pub struct Auditor {
 /// Tells one write from another: where it goes, and the checksum of its first block.
 type Data = (Extent, holdfast_block::Checksum);
 
-/// The first sequence number that each operation was given.
+/// The first sequence that each operation was given.
 #[derive(Default)]
 struct Numbered {
     epoch: Epoch,
     /// While all copies share a shard, no order crosses the network.
     is_heard_from_start: bool,
+    last_change: Version,
     writes: FxHashMap<Data, u64>,
     fences: BTreeMap<(VolumeId, Holder), u64>,
 }
@@ -91,10 +95,14 @@ enum Fact {
     Holds(Version, Option<Extent>),
 }
 
+fn edition(record: &GroupRecord) -> (u32, u32) {
+    (record.config, *record.advice)
+}
+
 impl Auditor {
     pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>, has_lost_map: bool) {
         for record in groups {
-            if self.records.get(&record.id).is_none_or(|known| known.config < record.config) {
+            if self.records.get(&record.id).is_none_or(|known| edition(known) < edition(record)) {
                 let known = self.records.insert(record.id, record.clone());
                 let trusted = record
                     .trusted
@@ -109,7 +117,7 @@ impl Auditor {
                     *self.member_changes.entry(record.id).or_default() += 1;
                 }
             } else if has_lost_map
-                && self.records[&record.id].config == record.config
+                && edition(&self.records[&record.id]) == edition(record)
                 && self.records[&record.id] != *record
             {
                 self.rivals.insert(record.id, record.clone());
@@ -146,6 +154,7 @@ impl Auditor {
     }
 
     pub fn overhear(&mut self, key: &ChecksumKey, from: Endpoint, to: Endpoint, message: &Message) {
+        self.pauses.overhear(message);
         self.errors.overhear(from, to, message);
         self.breaches.extend(self.fencing.overhear(message));
         match message {
@@ -156,7 +165,10 @@ impl Auditor {
                         .is_some_and(|record| record.loss_of(stream.volume).is_some());
                 if let Some(payload) = write.payload.as_ref().filter(|_| !is_dropped) {
                     let data = (write.extent, payload.checksums[0]);
-                    self.sent.entry(*stream).or_default().push_back((write.number, data));
+                    self.sent
+                        .entry((*stream, write.epoch))
+                        .or_default()
+                        .push_back((write.number, data));
                 }
                 if let Some(merge) = &write.merge {
                     self.padded.insert((*stream, merge.id), write.clone());
@@ -181,10 +193,11 @@ impl Auditor {
         write: Write,
         found: &[Block],
     ) {
-        let Write { number, extent, payload: Some(padded), merge: Some(merge), .. } = write else {
+        let Write { epoch, number, extent, payload: Some(padded), merge: Some(merge), .. } = write
+        else {
             return;
         };
-        let sent = self.sent.entry(stream).or_default();
+        let sent = self.sent.entry((stream, epoch)).or_default();
         let Some(position) = sent.iter().position(|(own, _)| *own == number) else { return };
         let has_data = found.iter().any(|it| matches!(it.content, Content::Data { .. }));
         match merge.padding.merge(extent, &padded.bytes, found, merge.has_parents) {
@@ -207,14 +220,23 @@ impl Auditor {
                     let is_heard_from_start = header.sequence == 1;
                     *numbered = Numbered { epoch, is_heard_from_start, ..Numbered::default() };
                 }
+                if let (Operation::Change(route), true) = (operation, numbered.epoch == epoch) {
+                    let change =
+                        epoch.at_after(header.sequence, route.record.config - epoch.config);
+                    numbered.last_change = numbered.last_change.max(change);
+                }
+                let known = [header.settled, numbered.last_change].into_iter();
+                let known = known.filter(|it| it.epoch == epoch && it.number() <= header.sequence);
+                let changes = known.map(Version::changes).max().unwrap_or(0);
+                let sequence = epoch.at_after(header.sequence, changes).sequence;
                 match operation {
                     _ if numbered.epoch != epoch => {}
                     Operation::Write { extent, payload } => {
                         let data = (*extent, payload.checksums[0]);
-                        numbered.writes.entry(data).or_insert(header.sequence);
+                        numbered.writes.entry(data).or_insert(sequence);
                     }
                     Operation::Fence { volume, fence } => {
-                        numbered.fences.entry((*volume, fence.holder)).or_insert(header.sequence);
+                        numbered.fences.entry((*volume, fence.holder)).or_insert(sequence);
                     }
                     _ => {}
                 }
@@ -250,11 +272,12 @@ impl Auditor {
                 }
                 self.claim("epoch-served", group, epoch, Fact::Activated(epoch));
             }
-            Reply::NoSpace { number, .. } => {
-                self.sent.entry(stream).or_default().retain(|(own, _)| *own != number);
+            Reply::NoSpace { epoch, number } => {
+                self.sent.entry((stream, epoch)).or_default().retain(|(own, _)| *own != number);
             }
             Reply::Progress(progress) => {
-                let (epoch, sent) = (progress.epoch, self.sent.entry(stream).or_default());
+                let (epoch, sent) =
+                    (progress.epoch, self.sent.entry((stream, progress.epoch)).or_default());
                 let done = sent.partition_point(|(number, _)| *number <= progress.durable);
                 let last = sent.drain(..done).next_back();
                 if let Some((_, data)) = last
@@ -285,14 +308,15 @@ impl Auditor {
 
     fn claim(&mut self, kind: &'static str, group: GroupId, epoch: Epoch, fact: Fact) {
         let binds_witnesses = matches!(fact, Fact::Holds(version, _) if version.epoch == epoch);
-        self.claims.push(Claim {
-            kind,
-            group,
-            config: epoch.config,
-            only: None,
-            binds_witnesses,
-            fact,
-        });
+        let config = match fact {
+            // A write that has not been sent is in no config yet.
+            Fact::Holds(version, _) if version == epoch.at(u64::MAX) => {
+                self.numbered.get(&group).map_or(0, |it| it.last_change.config()).max(epoch.config)
+            }
+            Fact::Holds(version, _) if binds_witnesses => version.config(),
+            _ => epoch.config,
+        };
+        self.claims.push(Claim { kind, group, config, only: None, binds_witnesses, fact });
     }
 }
 

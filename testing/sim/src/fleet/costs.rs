@@ -109,12 +109,15 @@ impl Costs {
                 Reply::Opened { .. }
                 | Reply::OpenedForReading { .. }
                 | Reply::Closed(_)
+                | Reply::HandedOver { .. }
                 | Reply::Located(_) => &mut self.searching,
                 Reply::Checked { .. } => &mut self.checks,
                 _ => &mut self.replication,
             },
             Message::Peer(it) => match it.body {
-                Body::Order { order: Order::Follow(_), .. } => &mut self.peering,
+                Body::Order { order: Order::Follow(_) | Order::Handover(_), .. } => {
+                    &mut self.peering
+                }
                 Body::Order { order: Order::Check { .. }, .. } | Body::Checked { .. } => {
                     &mut self.checks
                 }

@@ -17,6 +17,8 @@ use crate::dice::{Dice, millis};
 /// One block in each of as many objects, so in every group of the volume.
 pub const PLACES: usize = 16;
 pub const OBJECT_BYTES: u64 = 1 << 20;
+/// Of a request that is no surge's. It may still be under way when one begins.
+const LONE_TAG: u64 = u64::MAX;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mood {
@@ -124,18 +126,22 @@ impl Guest {
             }
             _ => Request::Flush,
         };
-        self.unanswered = Some((self.send(now, lane, 0, request), request, now));
+        self.unanswered = Some((self.send(now, lane, LONE_TAG, request), request, now));
         None
     }
 
     pub fn send(&mut self, now: Time, lane: &mut Lane, tag: u64, request: Request) -> OpId {
         let op = self.history.send(now - Time(0), self.connection, request);
         let translated = match request {
-            Request::Read(it) => volume::Request::Read { offset: it.offset, length: BLOCK as u32 },
+            Request::Read(it) => {
+                volume::Request::Read { offset: it.offset, length: it.length as u32 }
+            }
             Request::Write { extent, fua } => {
-                let mut data = vec![0; BLOCK as usize];
+                let mut data = vec![0; extent.length as usize];
                 self.history.fill(op, &mut data);
-                self.written.insert(extent.offset);
+                self.written.extend(
+                    (extent.offset..).step_by(BLOCK as usize).take(data.len() / BLOCK as usize),
+                );
                 volume::Request::Write { offset: extent.offset, data: data.into(), fua }
             }
             _ => volume::Request::Flush,
@@ -158,7 +164,7 @@ impl Guest {
     }
 
     pub fn handle(&mut self, now: Time, mood: Mood, done: Completion, dice: &mut Dice) {
-        if let Some(mut surge) = self.surge.take() {
+        if let Some(mut surge) = self.surge.take_if(|_| done.tag != LONE_TAG) {
             surge.handle(now, self, done);
             (self.surge, self.due) = (Some(surge), now);
             return;

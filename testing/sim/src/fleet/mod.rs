@@ -11,6 +11,7 @@ mod guests;
 mod limps;
 mod network;
 mod overload;
+mod peak;
 mod queue;
 mod returns;
 mod staggered;
@@ -31,6 +32,7 @@ pub use self::congestion::{Congested, Congestion};
 pub use self::costs::Costs;
 use self::guests::{Guest, Mood};
 pub use self::limps::Limping;
+pub use self::peak::{Hints, Peak, Spread};
 pub use self::queue::Capacity;
 pub use self::staggered::StaggeredCut;
 pub use self::uneven::Churn;
@@ -87,20 +89,6 @@ impl Fleet {
         Story::begin(self, tell)?.power_cuts()
     }
 
-    /// The costs of a moment at Harrowgate's peak load, in the place of the power cuts.
-    pub fn simulate_peak(self, tell: &mut dyn FnMut(&Costs)) -> Result<Costs, String> {
-        let mut last = Costs::default();
-        let mut tell = |costs: &Costs| {
-            tell(costs);
-            last = costs.clone();
-        };
-        let mut story = Story::begin(self, &mut tell)?;
-        story.pass("first flushes", Mood::Peak, millis(100))?;
-        story.pass("peak", Mood::Peak, millis(100))?;
-        story.verdict()?;
-        Ok(last)
-    }
-
     /// The same fleet with three servers limping, in the place of the power cuts. Fails if a promise
     /// is broken.
     pub fn simulate_limps(
@@ -114,13 +102,21 @@ impl Fleet {
 
 impl<'a> Story<'a> {
     fn begin(fleet: Fleet, tell: &'a mut dyn FnMut(&Costs)) -> Result<Self, String> {
+        Self::begin_with(fleet, None, tell)
+    }
+
+    fn begin_with(
+        fleet: Fleet,
+        hints: Option<Hints>,
+        tell: &'a mut dyn FnMut(&Costs),
+    ) -> Result<Self, String> {
         let (world, groups_of) = (World::new(&fleet), BTreeMap::new());
         let mut story = Self { fleet, world, groups_of, lost_from_caches: 0, tell };
         story.stretch("first start", |story| {
             story.power_on();
             story.until_status("the groups are founded", |status| status.balanced)
         })?;
-        story.stretch("creating and attaching", Self::make_volumes)?;
+        story.stretch("creating and attaching", |story| story.make_volumes(hints))?;
         Ok(story)
     }
 
@@ -145,11 +141,7 @@ impl<'a> Story<'a> {
 
         self.stretch("everything dark", |story| {
             story.cut(|_| true);
-            let now = story.world.now - Default::default();
-            let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
-            let outages: Vec<_> = story.guests().map(begin).collect();
-            story.world.run_for(millis(2500));
-            story.guests().zip(outages).for_each(|(guest, id)| guest.history.outage_ended(id));
+            story.stay_dark();
             Ok(())
         })?;
         let returned = self.world.now;
@@ -296,21 +288,31 @@ impl<'a> Story<'a> {
             victims.into_iter().map(|pid| self.world.cut_power(pid)).sum::<u64>();
     }
 
+    /// The guests are told that nothing may succeed meanwhile.
+    fn stay_dark(&mut self) {
+        let now = self.world.now - Default::default();
+        let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
+        let outages: Vec<_> = self.guests().map(begin).collect();
+        self.world.run_for(millis(2500));
+        self.guests().zip(outages).for_each(|(guest, id)| guest.history.outage_ended(id));
+    }
+
     /// Of 50 to 500 GB.
-    fn make_volumes(&mut self) -> Result<(), String> {
-        let Fleet { volumes, gateways, .. } = self.fleet;
+    fn make_volumes(&mut self, hints: Option<Hints>) -> Result<(), String> {
+        let fleet @ Fleet { volumes, gateways, .. } = self.fleet;
         self.call_for_each(|number| {
             Request::Create(NewVolume {
                 name: format!("v{number}"),
                 size_bytes: (50 + number as u64 * 7919 % 451) << 30,
                 cache: Default::default(),
                 limits: Default::default(),
-                token: None,
+                hypervisor: hints.map(|it| format!("gw{}", it.first_host(&fleet, number))),
                 ..Default::default()
             })
         })?;
         self.call_for_each(|number| {
-            let gateway = Some(format!("gw{}", number * gateways / volumes));
+            let host = hints.map_or(number * gateways / volumes, |it| it.host(&fleet, number));
+            let gateway = Some(format!("gw{host}"));
             Request::Attach {
                 name: format!("v{number}"),
                 how: Attach { gateway, ..<_>::default() },

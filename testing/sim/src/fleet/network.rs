@@ -83,7 +83,7 @@ impl World {
         let bytes = bytes_of(&message);
         self.costs.count(&message, bytes);
         if connection.lives == lives && !connection.is_doomed && is_up {
-            match (self.tcp.queues.is_empty(), *connection) {
+            match (!self.tcp.is_modelled, *connection) {
                 (true, _) => self.deliver(from, to, Input::Message(from, message)),
                 (false, it) => self.write(((from, to), it, is_new), message, bytes),
             }
@@ -104,7 +104,7 @@ impl World {
     }
 
     pub(super) fn arrive(&mut self, to: Pid, input: Input) {
-        match &input {
+        let work = match &input {
             Input::Message(_, message) if to < MANAGERS && self.managers_take_time => {
                 let proposals = match message {
                     Message::ToManager(ToManager::Propose(all)) => all.len() as u32,
@@ -112,13 +112,17 @@ impl World {
                 };
                 let [each, byte, proposal] = MANAGER_TIMES;
                 let work = each + byte * bytes_of(message) as u32 + proposal * proposals;
-                let busy_until = &mut self.processes[to].busy_until;
-                *busy_until = self.now.max(*busy_until) + work;
                 self.costs.managers_time += work;
-                self.event_queue.push(*busy_until, Event::Arrival(to, Box::new(input)));
+                work
             }
-            _ => self.give(to, input),
-        }
+            _ if !self.processes[to].for_each_message.is_zero() => {
+                self.processes[to].for_each_message
+            }
+            _ => return self.give(to, input),
+        };
+        let busy_until = &mut self.processes[to].busy_until;
+        *busy_until = self.now.max(*busy_until) + work;
+        self.event_queue.push(*busy_until, Event::Arrival(to, Box::new(input)));
     }
 
     /// Whether the receiver is still in the life that the connection was made with.

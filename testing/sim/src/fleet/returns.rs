@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_checker::Scope;
 use holdfast_map::{Endpoint, GroupRecord};
 
-use super::guests::{Guest, Mood};
+use super::guests::Mood;
 use super::world::MANAGERS;
 use super::{Fleet, Story};
 use crate::dice::millis;
@@ -79,11 +78,7 @@ impl Story<'_> {
         let may_wait = BTreeSet::from_iter(manager.groups().filter(has_lost_two).map(|it| it.id));
 
         self.cut(|_| true);
-        let now = self.world.now - Default::default();
-        let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
-        let outages: Vec<_> = self.guests().map(begin).collect();
-        self.world.run_for(millis(2500));
-        self.guests().zip(outages).for_each(|(guest, id)| guest.history.outage_ended(id));
+        self.stay_dark();
         let returned = self.world.now;
         self.power_on_all_but(absent);
         Ok((self.until_served_again(returned, &may_wait)?, may_wait.len()))

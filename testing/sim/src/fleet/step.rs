@@ -79,6 +79,7 @@ impl Turn {
             Movable::Manager(manager) => {
                 inbox.for_each(|input| input.give_to_manager(manager, now, |pid| endpoints[pid]));
                 manager.advance(now);
+                manager.look_here(now);
                 let requests = from_fn(|| manager.poll_etcd()).collect();
                 let responses = from_fn(|| manager.poll_response()).collect();
                 Output { requests, responses, ..Output::of(self.pid, &mut **manager, None) }

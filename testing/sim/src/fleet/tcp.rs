@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::Time;
+use holdfast_map::Endpoint;
 use holdfast_wire::Message;
+use holdfast_wire::lateness::Losses;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -29,15 +31,23 @@ const LEAST_TIMEOUT: Duration = millis(8);
 const HANDSHAKE_BYTES: [u64; 4] = [200, 300, 3500, 300];
 /// The transport acknowledges this soon.
 const ACK_DELAY: Duration = millis(1);
+/// It tells a lane of a connection's losses so often, if that has sent so many packets and has no long queue.
+const LOSSES_TOLD_EVERY: Duration = millis(1000);
+const FEWEST_PACKETS_TOLD: u32 = 30;
+const LONG_QUEUE: Duration = millis(20);
 
 /// From the first to the second.
 type Way = (Pid, Pid);
 
 #[derive(Default)]
 pub struct Tcp {
+    /// Until then, messages take one step and no room.
+    pub is_modelled: bool,
     pub queues: Vec<Queue>,
     /// The chance that a packet is lost even though there is room for it.
     pub loss: f64,
+    /// What a packet takes besides its time in queues.
+    pub one_way: Duration,
     flows: FxHashMap<Way, Flow>,
     /// Those that have been given messages in this step.
     written: Vec<Way>,
@@ -71,6 +81,8 @@ struct Flow {
     halved_at: Time,
     round_trip: Duration,
     acknowledged_at: Time,
+    /// When its losses were last told, and how many packets it has sent and repeated since.
+    tally: (Time, u32, u32),
 }
 
 struct Segment {
@@ -89,7 +101,7 @@ impl World {
         message: Message,
         bytes: u64,
     ) {
-        let Tcp { flows, written, flows_begun, .. } = &mut self.tcp;
+        let Tcp { flows, written, flows_begun, one_way, .. } = &mut self.tcp;
         if is_new || flows.get(&way).is_none_or(|it| it.connection != connection) {
             *flows_begun += 1;
             let handshake = HANDSHAKE_BYTES.iter().filter(|_| is_new);
@@ -104,8 +116,9 @@ impl World {
                 unacknowledged: 0,
                 window: FIRST_WINDOW,
                 halved_at: self.now,
-                round_trip: STEP * 2,
+                round_trip: (STEP + *one_way) * 2,
                 acknowledged_at: Time(0),
+                tally: (self.now, 0, 0),
             };
             flows.insert(way, flow);
         }
@@ -148,6 +161,7 @@ impl World {
         let flow = self.tcp.flows.get_mut(&way).expect("it has a segment");
         let segment = &mut flow.segments[(number - flow.delivered) as usize];
         let timeout = (flow.round_trip * 2).max(LEAST_TIMEOUT) * (1 << segment.tries.min(8));
+        flow.tally = (flow.tally.0, flow.tally.1 + 1, flow.tally.2 + u32::from(segment.tries > 0));
         segment.tries += 1;
         let (id, bytes) = (flow.id, segment.bytes);
         let (at, what) = match self.carry(way, bytes) {
@@ -155,6 +169,23 @@ impl World {
             None => (self.now + timeout, What::TimedOut),
         };
         self.event_queue.push(at, Event::Tcp(TcpEvent { way, flow: id, segment: number, what }));
+    }
+
+    fn tell_losses(&mut self, way: Way) {
+        let flow = self.tcp.flows.get_mut(&way).expect("it has been acknowledged");
+        let (told_at, packets, lost) = flow.tally;
+        if self.now - told_at < LOSSES_TOLD_EVERY || packets < FEWEST_PACKETS_TOLD {
+            return;
+        }
+        flow.tally = (self.now, 0, 0);
+        let (lane, shard, towards_lane) = match [way.0, way.1].map(|it| self.endpoints[it]) {
+            _ if flow.round_trip > self.tcp.one_way * 2 + LONG_QUEUE => return,
+            [Endpoint::Lane(_), Endpoint::Shard(_)] => (way.0, way.1, false),
+            [Endpoint::Shard(_), Endpoint::Lane(_)] => (way.1, way.0, true),
+            _ => return,
+        };
+        let losses = Message::Losses(Losses { towards_lane, packets, lost });
+        self.give(lane, Input::Message(shard, losses));
     }
 
     fn queues_on(&self, (from, to): Way) -> SmallVec<[usize; 4]> {
@@ -176,12 +207,13 @@ impl World {
         self.costs.packets += packets;
         self.costs.wire_bytes += bytes;
         let passed = queues.iter().map(|&it| self.tcp.queues[it].pass(now, packets, bytes)).max();
-        Some(passed.unwrap_or(now))
+        Some(passed.unwrap_or(now) + self.tcp.one_way + self.processes[way.0].limp.delay)
     }
 
     pub(super) fn handle_tcp(&mut self, TcpEvent { way, flow: id, segment, what }: TcpEvent) {
         let (now, queues) = (self.now, self.queues_on(way));
         let delay = queues.iter().map(|&it| self.tcp.queues[it].delay(now)).max().unwrap_or(STEP);
+        let delay = delay + self.tcp.one_way;
         let Some(flow) = self.tcp.flows.get_mut(&way).filter(|it| it.id == id) else { return };
         let position = segment.saturating_sub(flow.delivered) as usize;
         match what {
@@ -216,6 +248,7 @@ impl World {
                 flow.unacknowledged -= 1;
                 flow.greetings = flow.greetings.saturating_sub(1);
                 flow.window += 1.0 / flow.window;
+                self.tell_losses(way);
                 self.fill_window(way);
             }
             What::TimedOut => {

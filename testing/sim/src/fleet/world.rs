@@ -36,7 +36,15 @@ pub enum Event {
     /// What a limp has delayed.
     Arrival(Pid, Box<Input>),
     Tcp(TcpEvent),
+    Theft(Pid, Thief),
     Etcd((Pid, u32), etcd::Request),
+}
+
+/// A host that takes a process's core away for a share of the time, in spans of up to `longest`.
+#[derive(Clone, Copy)]
+pub struct Thief {
+    pub share: f64,
+    pub longest: Duration,
 }
 
 pub struct Process {
@@ -54,8 +62,12 @@ pub struct Process {
     pub port: Option<usize>,
     /// Those of [`Tcp::queues`] that its packets pass.
     pub queues: Vec<usize>,
-    /// When a manager will have dealt with all that has reached it.
+    /// When it will have dealt with all that has reached it.
     pub busy_until: Time,
+    /// What a shard or a lane takes for each message that it gets, where the network has queues.
+    pub for_each_message: Duration,
+    /// Its core has been taken away until then.
+    stopped_until: Time,
     name: String,
     starts: u32,
 }
@@ -101,6 +113,8 @@ impl World {
             &mut managers_config;
         *copysets = fleet.copysets.unwrap_or(*copysets);
         *fewest = fleet.fewest_groups_per_volume.unwrap_or(*fewest);
+        // Its drives stand for far larger ones.
+        managers_config.groups_per_large_volume = 0;
         managers_config.groups_per_volume =
             fleet.groups_per_volume.unwrap_or(managers_config.groups_per_volume);
         let mut world = Self {
@@ -166,6 +180,8 @@ impl World {
             port: None,
             queues: Vec::new(),
             busy_until: Time(0),
+            for_each_message: Duration::ZERO,
+            stopped_until: Time(0),
         });
     }
 
@@ -195,7 +211,7 @@ impl World {
                 };
                 let drive = process.drive.as_mut().expect("a shard has a drive");
                 let tuning = holdfast_store::Tuning::for_drive(DRIVE_BLOCKS);
-                crate::formatting::format_if_blank(drive, 0, &config, tuning);
+                crate::formatting::format_if_blank(drive, (0, ""), &config, tuning, false);
                 let mut shard = Shard::new(now, config);
                 shard.add_drive(format!("slot{}", id.index), DRIVE_BLOCKS, Default::default());
                 Core::Shard(Box::new(shard))
@@ -252,13 +268,24 @@ impl World {
 
     pub fn prod(&mut self, pid: Pid) {
         let process = &mut self.processes[pid];
-        if let Some(end) = process.limp.pauses.and_then(|pauses| pauses.end_after(self.now)) {
+        let paused = process.limp.pauses.and_then(|pauses| pauses.end_after(self.now));
+        if let Some(end) = paused.or(Some(process.stopped_until).filter(|&it| it > self.now)) {
             if process.wake_at.replace(end) != Some(end) {
                 self.event_queue.push(end, Event::Wake(pid));
             }
         } else if !std::mem::replace(&mut process.is_ready, true) {
             self.ready.push(pid);
         }
+    }
+
+    fn steal(&mut self, pid: Pid, thief: Thief) {
+        let span = self.dice.span(thief.longest / 6, thief.longest);
+        let process = &mut self.processes[pid];
+        process.stopped_until = self.now + span;
+        process.busy_until = process.busy_until.max(self.now) + span;
+        let mean = span.div_f64(thief.share) - span;
+        let rest = mean * self.dice.within(1..=200) / 100;
+        self.event_queue.push(self.now + span + rest, Event::Theft(pid, thief));
     }
 
     pub fn run_for(&mut self, span: Duration) {
@@ -277,6 +304,7 @@ impl World {
                     Event::Wake(_) => {}
                     Event::Reset(own, peer, connection) => self.reset(own, peer, connection),
                     Event::Arrival(pid, input) => self.give(pid, *input),
+                    Event::Theft(pid, thief) => self.steal(pid, thief),
                     Event::Tcp(event) => self.handle_tcp(event),
                     Event::Etcd(client, request) => self.serve_etcd(client, request),
                 }

@@ -153,6 +153,7 @@ impl World<'_> {
     fn add_filler(&mut self, number: usize) -> Result<VolumeInfo, Failure> {
         let (name, token) = (format!("filler{number}"), Some(self.fresh_number()));
         self.call(Request::Create(NewVolume {
+            tier: self.tier_for(0),
             name: name.clone(),
             size_bytes: OBJECT_BYTES as u64,
             cache: Default::default(),

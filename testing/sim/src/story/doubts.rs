@@ -1,7 +1,7 @@
 //! Groups whose last writes are damaged, and their seals too.
 //!
 //! Invariant: such a group may wait only for drives that are really gone, and only if another that the write
-//! waited for has really been harmed. A cut is no cause. The nemesis says so, and the group is not asked.
+//! waited for has really been harmed. A cut is a cause only on a drive that is wrongly declared to tear cleanly. The nemesis says so, and the group is not asked.
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{Place, PlaceKind, Request, TrustSurvivors};
@@ -56,21 +56,26 @@ impl World<'_> {
         (last_begun..=record.config).any(|config| {
             let was_awaited = |drive| record.terms_in(config).any(|term| term.drive == drive);
             let answering = up.iter().filter(|it| was_awaited(it.1)).map(|it| it.0);
-            was_awaited(missing) && self.excuses.doubted_tail(answering)
+            let was_cut = answering.clone().any(|slot| self.may_doubt_after_a_cut(slot));
+            was_awaited(missing)
+                && (self.excuses.doubted_tail(answering) || self.excuses.misdeclared_drive(was_cut))
         })
     }
 
-    /// Whether its last writes are damaged on some drive that was really harmed.
+    /// Whether its last writes are damaged on some drive that was really harmed, or doubted by two that are misdeclared.
     pub(super) fn doubts_beside_damage(&mut self, group: GroupId) -> bool {
         let (record, mut reports) = (self.auditor.record(group).clone(), self.drive_reports());
         reports.retain(|(_, it)| it.drive.is_some_and(|drive| record.awaits(drive)));
-        reports.iter().flat_map(|(_, it)| &it.copies).any(|copy| {
+        let is_stalled = reports.iter().flat_map(|(_, it)| &it.copies).any(|copy| {
             copy.group == group
                 && matches!(copy.state, CopyState::Stalled(Stall::NewestIsDamaged { .. }))
-        }) && reports
-            .iter()
-            .any(|(_, it)| it.drive.is_some_and(|it| self.nemesis.harmed.contains(&it)))
-            && self.excuses.doubted_tail(reports.iter().map(|it| it.0))
+        });
+        let is_harmed = |drive| self.nemesis.harmed.contains(&drive);
+        let has_harm = reports.iter().any(|(_, it)| it.drive.is_some_and(is_harmed));
+        let cut = reports.iter().filter(|it| self.may_doubt_after_a_cut(it.0)).count();
+        is_stalled
+            && ((has_harm && self.excuses.doubted_tail(reports.iter().map(|it| it.0)))
+                || self.excuses.misdeclared_drive(cut >= 2))
     }
 
     fn group_in_doubt(&mut self) -> Option<(GroupId, Vec<DriveId>)> {
@@ -89,14 +94,19 @@ mod tests {
     use holdfast_wire::control::DriveReport;
 
     use super::*;
+    use crate::opened::Opened;
     use crate::scenario::Scenario;
     use crate::story::last_writes::*;
     use crate::story::witnesses::Plot;
     use crate::world::Role;
-    use crate::{Excuse, Profile};
+    use crate::{Excuse, Profile, Tearing};
 
     fn keeps_the_promises(plot: Plot<'static>) {
-        keeps_the_promises_in(0..4, plot);
+        keeps_the_promises_in(with_seals_and_shadows(0..4), plot);
+    }
+
+    fn with_seals_and_shadows(seeds: impl IntoIterator<Item = u64>) -> impl Iterator<Item = u64> {
+        seeds.into_iter().flat_map(|seed| [seed, seed + Tearing::Declared.first_seed()])
     }
 
     /// Even seeds rot the write's data, and odd ones its journal block.
@@ -157,6 +167,43 @@ mod tests {
         });
     }
 
+    /// The next write has told the stores that this one is saved, but their copies have not recorded that yet.
+    #[test]
+    fn the_write_before_the_last_is_repaired_as_soon_as_the_late_third_returns() {
+        use holdfast_checker::{BLOCK, Extent, Request::Write};
+
+        keeps_the_promises(|world, [a, b, c]| {
+            world.quiesce()?;
+            world.run_for(millis(3000))?;
+            let [old, before] = [a, b].map(|slot| world.slots[slot].drive.image().clone());
+            let offset = world.disks[0].workload.regions().next().unwrap().offset;
+            let save = |world: &mut World, length| {
+                world.dictate(0, &[Write { extent: Extent { offset, length }, fua: true }]);
+                await_the_answer(world).map(|()| world.blocks_written_since(b, &before))
+            };
+            let first = save(world, 2 * BLOCK)?;
+            save(world, BLOCK)?;
+            world.cut_site(&[c]);
+            let stores = [a, b].map(|it| Opened::new(&world.slots[it].drive).unwrap().store);
+            let mut rotten = world.slots[b].drive.image().clone();
+            for block in first.into_iter().filter(|it| stores[1].layout().data.contains(it)) {
+                rotten.set_block(block, &[0xa5; BLOCK as usize]);
+            }
+            for ((slot, image), store) in [(a, old), (b, rotten)].into_iter().zip(stores) {
+                world.list_as_harmed(slot, store.identity().drive);
+                world.slots[slot].drive.restore(image);
+            }
+            world.read_everything();
+            world.run_for(millis(20_000))?;
+            world.restore_power(c);
+            for _ in 0..30 {
+                world.run_for(millis(500))?;
+                assert_eq!(world.status()?.groups_with_survivor, [], "trust-survivor is advised");
+            }
+            world.quiesce()
+        });
+    }
+
     #[test]
     fn a_last_write_that_rots_on_every_copy_never_reads_as_older() {
         for seed in 0..4 {
@@ -173,14 +220,20 @@ mod tests {
         }
     }
 
-    /// Only the third copy knows that the write was whole. Its data is rotten there too.
+    /// Only the third copy knows that the write was whole. Its data is rotten there too, and it has no shadow.
     #[test]
     fn a_trusted_survivor_does_not_take_back_a_write_that_it_doubts() {
-        for seed in [1, 3] {
+        for seed in with_seals_and_shadows([1, 3]) {
             let mut world = World::new(Scenario::draw(seed, Some(Profile::SharedTails)), None);
             world.boot().unwrap();
             world.write_everything();
             let plot: Plot = |world, [a, b, c]| {
+                if world.slots[c].tears.is_declared_clean {
+                    world.cut_power(c);
+                    world.declare(c, false);
+                    world.restore_power(c);
+                    world.await_health()?;
+                }
                 let harms =
                     [(a, Harm::RotWithSeals), (b, Harm::RotWithSeals), (c, Harm::RotOfData)];
                 harm_the_last_write(world, harms, &[])?;
@@ -215,18 +268,22 @@ mod tests {
             world.restore_power(c);
             world.quiesce()
         }
-        keeps_the_promises(|world, cast| plot(world, cast, Harm::RotWithSeals));
-        keeps_the_promises(|world, cast| plot(world, cast, Harm::LostWithoutTrace));
+        // A shadow would mend the first drive's data.
+        keeps_the_promises_in(0..4, |world, cast| plot(world, cast, Harm::RotWithSeals));
+        keeps_the_promises_in(0..4, |world, cast| plot(world, cast, Harm::LostWithoutTrace));
     }
 
-    /// The damaged copy returns next, and the intact one last.
+    /// The damaged copy returns next, and the intact one last. With shadows a later frame may show that the write was
+    /// whole. That survivor is then offered like any other, and trusting it must lose nothing.
     #[test]
     fn nor_is_a_lone_one_whose_last_write_has_rotted_with_its_seal() {
         keeps_the_promises(|world, [a, b, c]| {
             harm_the_last_write(world, [(a, Harm::RotOfData), (b, Harm::RotWithSeals)], &[a, c])?;
             world.read_everything();
             world.run_for(millis(10_000))?;
-            assert_eq!(world.status()?.groups_with_survivor, [], "trust-survivor is advised");
+            if !world.slots[b].tears.is_declared_clean {
+                assert_eq!(world.status()?.groups_with_survivor, [], "trust-survivor is advised");
+            }
             trust_the_survivor(world)?;
             for late in [a, c] {
                 world.restore_power(late);

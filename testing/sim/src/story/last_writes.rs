@@ -48,6 +48,7 @@ pub(super) fn harm_the_last_write<const N: usize>(
 #[derive(Clone, Copy)]
 pub(super) enum Harm {
     Rot,
+    /// Or with its shadow.
     RotWithSeals,
     #[cfg(test)]
     RotOfData,
@@ -78,12 +79,13 @@ pub(super) fn harm_a_write<const N: usize>(
             (_, 0) => &store.layout().data,
             _ => &store.layout().journal,
         };
+        let places = store.proof().places(store.layout()).into_iter().flatten();
+        let proofs = Vec::from_iter(places.chain(SEAL_ADDRESSES));
         for block in world.blocks_written_since(slot, &before) {
             match harm {
                 Harm::LostWithoutTrace => image.set_block(block, before.block(block)),
-                Harm::RotWithSeals if SEAL_ADDRESSES.contains(&block) => {
-                    image.set_block(block, &rot)
-                }
+                Harm::RotWithSeals if proofs.contains(&block) => image.set_block(block, &rot),
+                _ if proofs.contains(&block) => {}
                 _ if part.contains(&block) => image.set_block(block, &rot),
                 _ => {}
             }

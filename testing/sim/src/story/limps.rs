@@ -291,7 +291,7 @@ impl World<'_> {
         self.commit_p99(|world| world.run_for(seconds(3)))
     }
 
-    fn commit_p99(
+    pub(super) fn commit_p99(
         &mut self,
         stretch: impl FnOnce(&mut Self) -> Result<(), Failure>,
     ) -> Result<Duration, Failure> {

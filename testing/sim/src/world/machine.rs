@@ -13,6 +13,7 @@ use super::clock::Clock;
 use super::limps::{Limp, Uplink};
 use super::{Pid, Process, World};
 use crate::Profile;
+use crate::tearing::Tears;
 use crate::trace::trace;
 
 pub type MachineId = usize;
@@ -60,6 +61,7 @@ impl Machine {
 pub struct Slot {
     pub pid: Pid,
     pub drive: SimDrive,
+    pub tears: Tears,
     /// An earlier image, to roll back to.
     pub snapshot: Option<Image>,
     /// What had gone wrong with it by the last calm.
@@ -130,10 +132,11 @@ impl World<'_> {
     fn build_drives(&mut self, pid: Pid) {
         let first = self.slots.len();
         for _ in 0..self.scenario.topology.drives_per_shard {
+            let tears = Tears::draw(self.scenario.seed, self.slots.len());
             let config = SimConfig {
                 seed: self.dice.word(),
                 sector: self.dice.pick(&[Sector::Bytes512, Sector::Bytes4096]),
-                cut: Default::default(),
+                cut: tears.cut,
                 latency: self.scenario.physics.drive,
                 power_loss_protection: self.dice.chance(0.05),
             };
@@ -143,6 +146,7 @@ impl World<'_> {
             self.slots.push(Slot {
                 pid,
                 drive,
+                tears,
                 snapshot: None,
                 counters_at_calm: Counters::default(),
             });
@@ -169,6 +173,7 @@ impl World<'_> {
             self.stop_process(pid);
             for slot in self.processes[pid].slots.clone() {
                 self.slots[slot].drive.power_cut();
+                self.perhaps_declare_anew(slot);
             }
         }
         if self.machines[id].role == Role::Gateway {

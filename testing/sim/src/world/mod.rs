@@ -66,6 +66,8 @@ pub struct World<'a> {
     pub disks: Vec<Disk>,
     /// Of flushes and FUA writes, while a story is measuring them.
     pub commit_waits: Option<Vec<Duration>>,
+    /// The guests of this pool are left out of those.
+    pub unmeasured_pool: Option<&'static str>,
     pub archive: Archive,
     pub nemesis: Nemesis,
     pub auditor: Auditor,
@@ -91,7 +93,7 @@ impl<'a> World<'a> {
         let mut dice = Dice::new(!scenario.seed);
         let mut world = Self {
             key: ChecksumKey::new(std::array::from_fn(|_| dice.word() as u8)),
-            releases: releases::Releases::new(scenario.seed),
+            releases: releases::Releases::new(scenario.seed | u64::from(scenario.is_serviced())),
             scenario,
             dice,
             now: Time(0),
@@ -103,6 +105,7 @@ impl<'a> World<'a> {
             etcd: Default::default(),
             disks: Vec::new(),
             commit_waits: None,
+            unmeasured_pool: None,
             archive: Archive::default(),
             nemesis: Nemesis::default(),
             auditor: Auditor::default(),

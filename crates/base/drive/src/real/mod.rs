@@ -7,6 +7,7 @@ mod discarder;
 mod flusher;
 mod fua;
 mod inline;
+mod pieces;
 mod ring;
 mod syscalls;
 mod threads;
@@ -42,6 +43,8 @@ struct Target {
     file: File,
     blocks: u64,
     in_memory: bool,
+    /// The most bytes that its device takes in one request, if that is known.
+    longest_transfer: Option<usize>,
     /// Otherwise a write's FUA is done with an fdatasync after it.
     trusts_dsync: bool,
     sync_methods: &'static [SyncMethod],
@@ -73,7 +76,10 @@ impl Target {
         };
         // FUSE may take a direct write's RWF_DSYNC without syncing anything.
         let trusts_dsync = file_system != Some(FUSE_MAGIC);
-        Ok(Self { file, blocks, in_memory, trusts_dsync, sync_methods })
+        let metadata = file.metadata()?;
+        let longest_transfer =
+            pieces::longest_on(if is_device { metadata.rdev() } else { metadata.dev() });
+        Ok(Self { file, blocks, in_memory, longest_transfer, trusts_dsync, sync_methods })
     }
 }
 

@@ -17,10 +17,13 @@ use rustix::io::{Errno, ReadWriteFlags};
 
 use super::Target;
 use super::flusher::Flusher;
+use super::pieces::Pieces;
 use crate::{Completion, Drive, DriveError, Operation, Request, Route, SyncMethod};
 
-/// Requests in the kernel at once. Each has at most one entry in each queue, so neither overflows.
+/// Requests in the kernel at once.
 const DEPTH: u32 = 256;
+/// Each request has at most one entry in each queue, and all pieces together have the rest. So neither overflows.
+const ENTRIES: u32 = 2 * DEPTH;
 const LONGEST_TRANSFER_BYTES: usize = 1 << 30;
 /// How soon to try again when the kernel would not take entries, as when it is short of memory.
 const RESUBMIT_AFTER: Duration = Duration::from_millis(1);
@@ -29,8 +32,8 @@ const MOST_REQUESTS_TO_SHARE_CORE: u32 = 4;
 
 pub(super) fn set_up() -> io::Result<IoUring> {
     // Cooperative completions (Linux 5.19) spare a running thread an interrupt for each one.
-    let cooperative = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(DEPTH);
-    let ring = cooperative.or_else(|_| IoUring::new(DEPTH))?;
+    let cooperative = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(ENTRIES);
+    let ring = cooperative.or_else(|_| IoUring::new(ENTRIES))?;
     if !ring.params().is_feature_rw_cur_pos() {
         return Err(io::Error::other("it needs Linux 5.6 or later"));
     }
@@ -42,6 +45,8 @@ pub(super) fn set_up() -> io::Result<IoUring> {
 struct Slot {
     request: Request,
     done_bytes: usize,
+    /// While its first try is under way in several entries.
+    pieces: Option<Pieces>,
     /// A barrier, or a transferred write whose FUA has to be done with one.
     syncing: bool,
 }
@@ -57,6 +62,8 @@ pub(super) struct Ring {
     syncs: FxHashMap<Route, u64>,
     slots: Vec<Option<Slot>>,
     free: Vec<usize>,
+    /// For pieces.
+    spare_entries: usize,
     /// Waiting for a slot. The caller bounds what it has outstanding.
     backlog: VecDeque<Request>,
     /// Answered without the kernel.
@@ -76,6 +83,7 @@ impl Ring {
             drive,
             slots: (0..DEPTH).map(|_| None).collect(),
             free: (0..DEPTH as usize).rev().collect(),
+            spare_entries: (ENTRIES - DEPTH) as usize,
             backlog: VecDeque::new(),
             settled: VecDeque::new(),
             unsubmitted: false,
@@ -97,17 +105,37 @@ impl Ring {
             *self.syncs.entry(Route::Flusher).or_default() += 1;
             self.flushing = Some(index);
         }
-        self.slots[index] = Some(Slot { request, done_bytes: 0, syncing });
-        self.push(index);
+        let (count, blocks) = (self.pieces_for(&request), request.operation.range().count());
+        let pieces = (count > 1).then(|| Pieces::new(count, blocks * BLOCK_BYTES));
+        self.slots[index] = Some(Slot { request, done_bytes: 0, pieces, syncing });
+        match self.drive.longest_transfer.filter(|_| count > 1) {
+            Some(longest) => {
+                self.spare_entries -= count;
+                (0..count).for_each(|piece| self.push_part(index, piece * longest, longest));
+            }
+            None => self.push(index),
+        }
+    }
+
+    /// Into how many entries a transfer is cut, each of which its device takes at once.
+    fn pieces_for(&self, request: &Request) -> usize {
+        let bytes = request.operation.range().count() * BLOCK_BYTES;
+        let count = self.drive.longest_transfer.map_or(1, |longest| bytes.div_ceil(longest));
+        if count <= self.spare_entries && bytes <= LONGEST_TRANSFER_BYTES { count } else { 1 }
     }
 
     /// Queues what is left of the request in slot `index`.
     fn push(&mut self, index: usize) {
+        let slot = self.slots[index].as_ref().expect("only occupied slots are pushed");
+        self.push_part(index, slot.done_bytes, LONGEST_TRANSFER_BYTES);
+    }
+
+    /// Queues at most `longest` of its bytes, from `done` on.
+    fn push_part(&mut self, index: usize, done: usize, longest: usize) {
         let slot = self.slots[index].as_mut().expect("only occupied slots are pushed");
         let fd = types::Fd(self.drive.file.as_raw_fd());
-        let done = slot.done_bytes;
         let offset = slot.request.operation.range().start * BLOCK_BYTES as u64 + done as u64;
-        let length = |rest: &[u8]| rest.len().min(LONGEST_TRANSFER_BYTES) as u32;
+        let length = |rest: &[u8]| rest.len().min(longest) as u32;
         let entry = match &mut slot.request.operation {
             Operation::Read { buffer, .. } => {
                 let length = length(&buffer[done..]);
@@ -135,7 +163,7 @@ impl Ring {
             },
         };
         // SAFETY: the entry covers only the slot's own buffer, whose heap memory stays in place
-        // and is not accessed until `reap` sees this entry complete; `drop` leaks it otherwise.
+        // and is not accessed until `reap` sees all its entries complete; `drop` leaks it otherwise.
         // The descriptors are open as long as `self`, and entries are submitted only through `self`.
         let pushed = unsafe { self.ring.submission().push(&entry.user_data(index as u64)) };
         pushed.expect("the queue has an entry for every slot");
@@ -147,9 +175,16 @@ impl Ring {
             let entry = self.ring.completion().next()?;
             let index = entry.user_data() as usize;
             let slot = self.slots[index].as_mut().expect("a completion names an occupied slot");
+            let mut answer = entry.result();
+            if let Some(pieces) = &mut slot.pieces {
+                self.spare_entries += 1;
+                let bytes = slot.request.operation.range().count() * BLOCK_BYTES;
+                let Some(whole) = pieces.finish_one(answer, bytes) else { continue };
+                (answer, slot.pieces) = (whole, None);
+            }
             let result = match self.flusher.as_mut().filter(|_| self.flushing == Some(index)) {
                 Some(flusher) => flusher.take_outcome(),
-                None => slot.advance(entry.result(), self.drive.trusts_dsync),
+                None => slot.advance(answer, self.drive.trusts_dsync),
             };
             let Some(result) = result else {
                 self.push(index);
@@ -166,6 +201,11 @@ impl Ring {
     }
 }
 
+/// Whether the kernel's error only says to try again.
+pub(super) fn is_passing(answer: i32) -> bool {
+    [Errno::INTR, Errno::AGAIN].contains(&Errno::from_raw_os_error(-answer))
+}
+
 fn fsync(fd: types::Fd) -> squeue::Entry {
     opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build()
 }
@@ -174,8 +214,8 @@ impl Slot {
     /// Takes the kernel's answer. `None` if the request needs another entry.
     fn advance(&mut self, answer: i32, trust_fua: bool) -> Option<Result<(), DriveError>> {
         let Ok(bytes) = usize::try_from(answer) else {
-            let again = [Errno::INTR, Errno::AGAIN].contains(&Errno::from_raw_os_error(-answer));
-            return (self.syncing || !again).then_some(Err(DriveError::Os { errno: -answer }));
+            return (self.syncing || !is_passing(answer))
+                .then_some(Err(DriveError::Os { errno: -answer }));
         };
         if self.syncing {
             return Some(Ok(()));
@@ -263,7 +303,45 @@ mod tests {
 
     fn writing(fua: bool) -> Slot {
         let operation = Operation::Write { block: 0, buffer: Buffer::zeroed(2), fua };
-        Slot { request: Request { tag: 0, operation }, done_bytes: 0, syncing: false }
+        Slot { request: Request { tag: 0, operation }, done_bytes: 0, pieces: None, syncing: false }
+    }
+
+    #[test]
+    fn long_transfers_go_in_pieces_while_there_are_entries_and_every_byte_finds_its_place() {
+        const BLOCKS: u64 = 7;
+        const REQUESTS: u64 = 300;
+        // Where io_uring is refused, this engine is not used either.
+        let Ok(ring) = set_up() else { return };
+        let target = Target {
+            file: tempfile::tempfile().unwrap(),
+            blocks: BLOCKS * REQUESTS,
+            in_memory: false,
+            longest_transfer: Some(2 * BLOCK_BYTES),
+            trusts_dsync: true,
+            sync_methods: &[],
+        };
+        let mut ring = Ring::new(ring, target);
+        let contents = |tag: u64| {
+            let blocks = (tag * BLOCKS..).take(BLOCKS as usize);
+            Vec::from_iter(blocks.flat_map(|it| it.to_le_bytes().repeat(BLOCK_BYTES / 8)))
+        };
+        let writing = |tag| {
+            let buffer = Buffer::copy_of(&contents(tag));
+            Operation::Write { block: tag * BLOCKS, buffer, fua: false }
+        };
+        let read =
+            |tag| Operation::Read { block: tag * BLOCKS, buffer: Buffer::zeroed(BLOCKS as usize) };
+        for operation in [&writing as &dyn Fn(u64) -> Operation, &read] {
+            (0..REQUESTS)
+                .for_each(|tag| ring.submit(Time(0), Request { tag, operation: operation(tag) }));
+            assert_eq!(ring.spare_entries, 0);
+            for done in
+                std::iter::repeat_with(|| ring.poll(Time(0))).flatten().take(REQUESTS as usize)
+            {
+                assert!(done.result.is_ok() && done.buffer[..] == contents(done.tag));
+            }
+            assert_eq!(ring.spare_entries, (ENTRIES - DEPTH) as usize);
+        }
     }
 
     #[test]

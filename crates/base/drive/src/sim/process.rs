@@ -18,7 +18,7 @@ use rustix::time::{
 use twox_hash::XxHash3_64;
 
 use super::files::Files;
-use super::{Counters, CutReport, Faults, Latency, SimConfig, SimDrive};
+use super::{Counters, Cut, CutReport, Faults, Latency, SimConfig, SimDrive};
 use crate::access::{AccessError, beside};
 use crate::{Completion, Drive, Request, SyncMethod};
 
@@ -26,11 +26,11 @@ pub const FAULT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const FAULTS_SUFFIX: &str = ".faults";
 const COUNTERS_SUFFIX: &str = ".counters";
 
-/// Keeps, drops or tears each volatile write of a drive whose process has just been killed, and
-/// may leave its blocks unreadable.
-pub fn power_cut(path: &Path, seed: u64) -> Result<CutReport, AccessError> {
+/// Keeps, drops or tears each volatile write of a drive whose process has just been killed. A
+/// dirty cut may also leave its blocks garbled or unreadable.
+pub fn power_cut(path: &Path, cut: Cut, seed: u64) -> Result<CutReport, AccessError> {
     let Some(files) = Files::open_if_cached(path)? else { return Ok(CutReport::default()) };
-    let mut drive = SimDrive::over(files, SimConfig { seed, ..SimConfig::default() });
+    let mut drive = SimDrive::over(files, SimConfig { seed, cut, ..SimConfig::default() });
     drive.cut_power().map_err(AccessError::during("cut the power of", path))
 }
 

@@ -58,6 +58,9 @@ pub struct Enrolment {
     pub starter: Since<3, Starter>,
     #[serde(serialize_with = "Since::if_spoken")]
     pub past: Since<3, Past>,
+    /// The name that it was formatted with, if any. An older manager is never sent such an enrolment, since it
+    /// would mix the drive with its others.
+    pub pool: Since<4, String>,
 }
 
 /// What tells two users of a drive's identity apart where their media have the same name. Each part may be unknown.

@@ -75,6 +75,9 @@ pub enum ToManager {
     Claim(Claim),
     /// Follows a `Report`, for those of the groups that the shard leads whose counts have changed or are due.
     Usage(Vec<GroupUsage>),
+    /// Since release 4: a proposal that nobody waits for, from a group that writes to three sound drives. A manager
+    /// ignores it until the fleet has time for it, so it is repeated, though seldom.
+    Suggest(Author, Proposal),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

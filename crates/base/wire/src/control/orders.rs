@@ -11,7 +11,8 @@ use crate::peer::Gap;
 pub struct Orders {
     /// Routes that changed, or that a report showed to be missing or behind.
     pub routes: Vec<Route>,
-    /// Each lets a drive erase its copy of a group, if the route that leaves it out has this config.
+    /// Each lets a drive erase its copy of a group, if the route that leaves it out has this
+    /// [edition](holdfast_map::GroupRecord::edition).
     /// Repeated while the copy is reported as [`super::CopyState::LetGo`], and the group can spare it.
     pub releases: Vec<(DriveId, GroupId, u32)>,
     /// Each has a drive read all of its copy of a group, so that another copy can be erased. Repeated

@@ -61,6 +61,21 @@ pub struct DriveReport {
     /// Groups whose routes it ignores, because they contradict the history of its copy's last write.
     pub estranged: Vec<GroupId>,
     pub counters: DriveCounters,
+    #[serde(serialize_with = "Since::if_spoken")]
+    pub tears: Since<4, Tears>,
+}
+
+/// What a power cut is taken to leave of the sectors that a drive was writing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Tears {
+    /// Anything. A commit takes two flushes.
+    #[default]
+    Dirtily,
+    /// Each is old or new, as an operator has declared. A commit takes one flush.
+    Cleanly,
+    /// It was declared to tear cleanly, and a start then found garbage. A commit takes two flushes.
+    FoundDirty,
 }
 
 /// What managers must hear before they purge the trash for room.
@@ -137,6 +152,7 @@ impl DriveReport {
             disagreements: Vec::new(),
             estranged: Vec::new(),
             counters: DriveCounters::default(),
+            tears: Default::default(),
         }
     }
 

@@ -1,14 +1,21 @@
-//! Between its regular reports, a shard or a lane tells only what has changed.
+//! Between its whole reports, a shard or a lane tells only what has changed.
 //!
 //! Invariant: such a report is joined only to the very one that it was made from. The result is the whole report,
-//! except for figures that every write raises, which may be as old as the last regular one.
+//! except for figures that every write raises, which may be as old as the last whole one.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use holdfast_block::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::{CopyReport, CopyState, DriveReport, Report};
+
+/// The least time between regular reports that are whole, in a map with so many groups. So managers hear of each group
+/// at most 4,000 times a second, until that pause is ten seconds. In a small cluster every regular report is whole.
+pub fn pause_between_whole_reports(groups: u32) -> Duration {
+    (Duration::from_micros(250) * groups).min(Duration::from_secs(10))
+}
 
 /// A report's place among its sender's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +36,12 @@ impl Report {
         Some(Self { server: self.server.clone(), place: self.place, drives, sequel })
     }
 
+    /// As [`pause_between_whole_reports`], by the map that its drives know.
+    pub fn pause(&self) -> Duration {
+        let groups = self.drives.iter().map(|it| it.map_versions.groups).max();
+        pause_between_whole_reports(groups.unwrap_or(0))
+    }
+
     /// Whether this has only changes, and they are to that report.
     pub fn follows(&self, last: &Self) -> bool {
         (self.place, self.sequel.follows) == (last.place, Some(last.sequel.number))
@@ -39,6 +52,9 @@ impl Report {
     pub fn complete_from(&mut self, last: Self) {
         for (new, mut old) in self.drives.iter_mut().zip(last.drives) {
             let changed = std::mem::replace(&mut new.copies, old.copies);
+            if changed.is_empty() && new.marks.has_the_groups_of(&old.marks) {
+                continue;
+            }
             let groups = BTreeSet::from_iter(changed.iter().map(|it| it.group));
             let at =
                 |copies: &[CopyReport], group| copies.binary_search_by_key(&group, |it| it.group);
@@ -79,10 +95,18 @@ impl CopyReport {
         self.state == CopyState::Serving
     }
 
-    /// Further writes of the same epoch are no news.
+    /// Its size, in steps of 2 or 3%.
+    fn rough_size(&self) -> u64 {
+        let blocks = self.blocks.saturating_add(1024);
+        let ignored = blocks.ilog2() - 5;
+        blocks >> ignored << ignored
+    }
+
+    /// Further writes of the same epoch are no news, unless they change its size enough to mislead the balancer.
     fn is_news_after(&self, old: &Self) -> bool {
+        let is_alike = (self.head.epoch, self.rough_size()) == (old.head.epoch, old.rough_size());
         match self.state {
-            CopyState::Serving | CopyState::Following if self.head.epoch == old.head.epoch => {
+            CopyState::Serving | CopyState::Following if is_alike => {
                 Self { head: old.head, blocks: old.blocks, ..self.clone() } != *old
             }
             _ => self != old,
@@ -147,5 +171,10 @@ mod tests {
             (&whole.drives[0].copies[2..], &<_>::default())
         );
         assert_eq!(report(2, &states[..2], 5).changes_since(&last), None);
+        let told = |it| report(2, &states, it).changes_since(&report(1, &states, 1 << 20));
+        assert_eq!(
+            [1_050_000, 1_090_000].map(|it| told(it).unwrap().drives[0].copies.len()),
+            [1, 3]
+        );
     }
 }

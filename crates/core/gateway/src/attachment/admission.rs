@@ -5,7 +5,6 @@
 //! successor that the holder has heard of. No attachment has two virtual machines, but in a migration.
 
 use holdfast_block::Time;
-use holdfast_format::Release;
 use holdfast_map::{Leaving, Refusal};
 
 use super::notes::{Notes, Past};
@@ -196,7 +195,7 @@ impl Attachment {
         } else if is_alone(hello) && self.is_used_by_another(cx, notes, hello.guest()) {
             return Decision::Obstacle(Refusal::InUse);
         }
-        if is_incoming && self.may_mean_a_namesake(cx, hello) {
+        if is_incoming && self.may_mean_a_namesake(hello) {
             return refuse(Refusal::ArrivesByName);
         } else if self.has_lookalike(cx, notes, knock) {
             return Decision::Obstacle(
@@ -217,23 +216,18 @@ impl Attachment {
         };
         match decision {
             Decision::Now(Verdict::Admitted) if hello.guest().is_none() => Decision::Record,
-            Decision::Now(Verdict::Admitted)
-                if !self.state.is_successor() && cx.release >= Release::THREE =>
-            {
-                Decision::Ticket
-            }
+            Decision::Now(Verdict::Admitted) if !self.state.is_successor() => Decision::Ticket,
             decision => decision,
         }
     }
 
     /// Of a QEMU that is to be given a guest. That may have been saved before the name passed to this disk,
-    /// unless an operator has said where it comes from. Gateways of release 2 lack the sockets that have ids.
-    fn may_mean_a_namesake(&self, cx: &Context, hello: &Hello) -> bool {
+    /// unless an operator has said where it comes from.
+    fn may_mean_a_namesake(&self, hello: &Hello) -> bool {
         let is_named_by_id = self.grant.volume.name.starts_with('@');
         hello.asked == Asked::Bare
             && !is_named_by_id
             && self.grant.own().is_none_or(|it| it.1.from.is_none())
-            && cx.release >= Release::THREE
     }
 
     /// A client that cannot be known again passes for a redial only while no other guest is there.

@@ -159,8 +159,7 @@ impl Lane {
     /// The caller must review the volume, which drops the client's parked requests.
     fn remove_client(&mut self, id: ClientId, how: Parting) -> Option<VolumeId> {
         let Client { volume, origin, frontend, left_behind, .. } = self.clients.remove(&id)?;
-        self.open_writes.forget_answers_to(volume, id);
-        self.open_reads.forget(id);
+        self.table(volume).forget(id);
         self.cx.has_news = true;
         if let Some(attachment) = self.attachments.get_mut(&volume) {
             // A group's fence can come before the managers' news.

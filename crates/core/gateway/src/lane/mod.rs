@@ -5,19 +5,17 @@
 
 mod clients;
 mod course;
-mod open_reads;
-mod open_writes;
 mod order;
-mod parked;
 mod relaying;
 mod reporting;
 mod requests;
 mod steering;
+mod table;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_block::{Epoch, GroupId, Time, VolumeId};
 use holdfast_map::{AttachmentId, Endpoint, Grant, Route, SavedReceipt, ShardId, VolumeSpec};
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -30,14 +28,12 @@ use crate::relay::{ProxiedRequests, Visit};
 use crate::routes::SavedReceipts;
 use crate::scheduler::Scheduler;
 use crate::sealed::{Sealed, is_sealed_read};
-use crate::stream::Revocation;
-use crate::timers::{RouteUser, Sleeper};
+use crate::stream::{Revocation, Stream};
+use crate::timers::{RouteUser, Sleeper, StreamKey};
 use crate::volume::Volume;
 use crate::{ClientId, Config, Event, Frontend, Host, Life, Meter, Origin};
 use course::Steering;
-use open_reads::OpenReads;
-use open_writes::OpenWrites;
-use parked::Parked;
+use table::Table;
 
 #[derive(Clone, Copy)]
 struct Client {
@@ -59,9 +55,8 @@ pub struct Lane {
     volumes: FxHashMap<VolumeId, Volume>,
     /// Of the others.
     visits: BTreeMap<VolumeId, Visit>,
-    parked: Parked,
-    open_reads: OpenReads,
-    open_writes: OpenWrites,
+    /// One outlasts its volume while any answer has yet to be delivered.
+    tables: FxHashMap<VolumeId, Table>,
     proxied: ProxiedRequests,
     notes: Notes,
     sealed: Sealed,
@@ -83,6 +78,7 @@ impl Lane {
             routes: Default::default(),
             outbox: Default::default(),
             idle_checks: Default::default(),
+            word: Default::default(),
             timers: Default::default(),
             completions: VecDeque::new(),
             parent_reads: VecDeque::new(),
@@ -92,6 +88,7 @@ impl Lane {
             tenure: Default::default(),
             elder: Default::default(),
             last_number: 0,
+            turn: 0,
             has_news: false,
             lateness: Default::default(),
             meter: Meter::default(),
@@ -103,9 +100,7 @@ impl Lane {
             cx,
             attachments: BTreeMap::new(),
             visits: BTreeMap::new(),
-            parked: Parked::default(),
-            open_reads: OpenReads::default(),
-            open_writes: OpenWrites::default(),
+            tables: FxHashMap::default(),
             proxied: ProxiedRequests::default(),
             volumes: FxHashMap::default(),
             sealed: Sealed::default(),
@@ -193,6 +188,12 @@ impl Lane {
         Some(outcome)
     }
 
+    fn with_stream(&mut self, key: StreamKey, act: impl FnOnce(&mut Stream, &mut Context)) {
+        self.with_volume(key.volume, |volume, cx| {
+            volume.with_stream(cx, key.stripe, |stream, cx, _| act(stream, cx));
+        });
+    }
+
     fn finish_parent_reads(&mut self) {
         while let Some(parent_read) = self.sealed.finished.pop_front() {
             let id = parent_read.extent.object.volume;
@@ -207,19 +208,18 @@ impl Lane {
                 RouteUser::Visit(id, group) => {
                     self.visits.entry(id).and_modify(|visit| visit.reroute(&mut self.cx, group));
                 }
-                RouteUser::Stream(key) => {
-                    self.with_volume(key.volume, |volume, cx| {
-                        volume.with_stream(cx, key.stripe, |stream, cx, _| stream.reopen(cx));
-                    });
-                }
+                RouteUser::Stream(key) => self.with_stream(key, Stream::reopen),
             }
         }
     }
 
     /// Lets out whatever has been waiting for a gate that is now open.
     fn give_turns(&mut self) {
-        while let Some(id) = self.cx.idle_checks.call_next(self.cx.now) {
-            self.with_volume(id, Volume::check_for_idle_flushes);
+        while let Some(key) = self.cx.word.next_woken() {
+            self.with_stream(key, Stream::hear_word);
+        }
+        while let Some(key) = self.cx.idle_checks.call_next(self.cx.now) {
+            self.with_stream(key, Stream::take_idle_turn);
         }
         while let Some(sender) = self.cx.scheduler.call_next(self.cx.now) {
             match sender {
@@ -239,7 +239,24 @@ impl Lane {
         has_moved
     }
 
+    /// The group's primary has ended the epoch `from`, and has passed its streams on to the route's.
+    fn follow_handover(&mut self, from: Epoch, route: Route) {
+        let to = Epoch::handed_over(route.record.config);
+        for user in self.cx.routes.adopt(self.cx.now, route, &mut self.cx.timers) {
+            let RouteUser::Stream(key) = user else {
+                self.reopen(vec![user]);
+                continue;
+            };
+            self.with_volume(key.volume, |volume, cx| {
+                volume.with_stream(cx, key.stripe, |stream, cx, _| stream.move_on(cx, from, to));
+            });
+        }
+    }
+
     fn handle_reply(&mut self, ToLane { stream: id, mut reply }: ToLane) {
+        if let Reply::HandedOver { from, route } = reply {
+            return self.follow_handover(from, *route);
+        }
         let route = match &mut reply {
             Reply::Located(route) => Some(route.clone()),
             Reply::Closed(Closure::NotPrimary(route)) => route.take(),
@@ -268,6 +285,7 @@ impl Lane {
     fn set_time(&mut self, now: Time) {
         let due = self.cx.timers.next_alarm().map_or(now, |at| at.max(self.cx.now));
         self.cx.routes.lag.note_own_delay(now, now - due);
+        self.cx.scheduler.note_own_delay(now, now - due);
         self.cx.now = now;
     }
 
@@ -313,8 +331,10 @@ impl Node for Lane {
             }
             (Endpoint::Shard(shard), Message::Losses(losses)) => {
                 self.cx.routes.lossy_paths.hear(now, shard.server, losses);
+                self.cx.scheduler.note_losses(now, losses);
             }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
+            (Endpoint::Manager(id), Message::Ping { .. }) => self.handle_managers_ping(id),
             (Endpoint::Manager(id), Message::FromManager(message)) => {
                 self.handle_manager(id, message)
             }
@@ -337,16 +357,11 @@ impl Node for Lane {
     }
 
     fn advance(&mut self, now: Time) {
+        self.cx.turn += 1;
         self.set_time(now);
         while let Some((at, sleeper)) = self.cx.timers.pop_due(now) {
             match sleeper {
-                Sleeper::Stream(key) => {
-                    self.with_volume(key.volume, |volume, cx| {
-                        volume.with_stream(cx, key.stripe, |stream, cx, _| {
-                            stream.handle_timeout(cx, at)
-                        });
-                    });
-                }
+                Sleeper::Stream(key) => self.with_stream(key, |it, cx| it.handle_timeout(cx, at)),
                 Sleeper::Sealed(group) => self.sealed.handle_timeout(&mut self.cx, group, at),
                 Sleeper::Throttle(id) => {
                     if self.with_volume(id, |volume, cx| volume.handle_timeout(cx, at))
@@ -385,8 +400,13 @@ impl Node for Lane {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let Context { now, timers, scheduler, idle_checks, .. } = &self.cx;
-        let others = [timers.next_alarm(), scheduler.wake_at(*now), idle_checks.wake_at(*now)];
+        let Context { now, timers, scheduler, idle_checks, word, .. } = &self.cx;
+        let others = [
+            timers.next_alarm(),
+            scheduler.wake_at(*now),
+            idle_checks.wake_at(*now),
+            word.wake_at(*now),
+        ];
         others.into_iter().flatten().chain([self.steer_at()]).min()
     }
 }

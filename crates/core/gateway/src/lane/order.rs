@@ -9,23 +9,12 @@ use std::ops::Range;
 use holdfast_block::VolumeId;
 
 use super::Lane;
+use super::table::{OpenWrite, overlap};
 use crate::context::Rare;
 use crate::guest::NOBODY;
 use crate::retention::Remains;
 use crate::stream::{Caller, ClientCall, Waiting};
 use crate::{Completion, Error, Receipt, Request};
-
-/// A request may overtake this many that have to wait. The bound keeps each decision cheap.
-const MAX_OVERTAKEN: usize = 32;
-
-fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
-    a.start < b.end && b.start < a.end
-}
-
-/// Whether it matters which of the two goes first.
-fn conflict(a: &Request, b: &Request) -> bool {
-    (a.is_write() || b.is_write()) && a.bytes().zip(b.bytes()).is_some_and(|(a, b)| overlap(&a, &b))
-}
 
 impl Lane {
     /// Takes on what an earlier process left.
@@ -39,7 +28,8 @@ impl Lane {
     pub(super) fn finish_half_done(&mut self, id: VolumeId, only_awaited: bool) {
         let parts = self.with_volume(id, |volume, cx| volume.due_parts(cx, only_awaited));
         for part in parts.unwrap_or_default() {
-            if self.open_writes.overlaps(id, &part.bytes) {
+            let table = self.tables.entry(id).or_default();
+            if table.is_written(&part.bytes) {
                 continue;
             }
             let (offset, length) = (part.bytes.start, (part.bytes.end - part.bytes.start) as u32);
@@ -48,7 +38,7 @@ impl Lane {
                 None => Request::zero(offset, length, true),
             };
             let stamp = self.cx.meter.arrive(self.cx.now, id, &request);
-            let receipt = self.open_writes.begin(id, NOBODY, &request);
+            let receipt = table.open((id, NOBODY), &request, 0);
             let caller = ClientCall {
                 client: NOBODY,
                 tag: 0,
@@ -63,14 +53,6 @@ impl Lane {
         }
     }
 
-    /// Whether the request must be parked behind an earlier one.
-    pub(super) fn must_follow(&self, volume: VolumeId, request: &Request) -> bool {
-        let Some(bytes) = request.bytes() else { return false };
-        let mut parked = self.parked.of(volume).enumerate();
-        self.open_writes.overlaps(volume, &bytes)
-            || parked.any(|(place, it)| place >= MAX_OVERTAKEN || conflict(&it.request, request))
-    }
-
     /// Drain it after `advance`.
     pub fn poll_completion(&mut self) -> Option<Completion> {
         while let Some(completion) = self.cx.completions.pop_front() {
@@ -78,7 +60,7 @@ impl Lane {
             if let Some(receipt) = completion.receipt {
                 let outcome = completion.result.as_ref().map(drop).map_err(|&error| error);
                 if receipt.read.is_none() {
-                    self.open_writes.note_outcome(receipt, outcome);
+                    self.table(receipt.volume).note_outcome(receipt, outcome);
                 }
                 if !is_awaited {
                     self.confirm_delivery(receipt);
@@ -94,12 +76,14 @@ impl Lane {
     /// Starts the requests that waited for this answer, so the lane may have more to say afterwards.
     /// The receipts of a client that has disconnected are void.
     pub fn confirm_delivery(&mut self, receipt: Receipt) {
-        if self.open_reads.end(receipt) {
-            self.unpark(receipt.volume);
-            return self.finish_parent_reads();
+        let Some(table) = self.tables.get_mut(&receipt.volume) else { return };
+        let write = table.close(receipt);
+        if table.parked().is_empty() {
+            return;
         }
-        let Some(write) = self.open_writes.end(receipt) else { return };
-        if write.outcome == Some(Err(Error::NoSpace)) && write.client != NOBODY {
+        let is_refused =
+            |it: &OpenWrite| it.outcome == Some(Err(Error::NoSpace)) && it.client != NOBODY;
+        if let Some(write) = write.filter(is_refused) {
             self.refuse_followers(receipt.volume, receipt.offset..write.end);
         }
         self.unpark(receipt.volume);
@@ -111,7 +95,7 @@ impl Lane {
     /// reads of a client that tries them again itself.
     fn refuse_followers(&mut self, volume: VolumeId, bytes: Range<u64>) {
         let mut refused = vec![(bytes, true)];
-        for Waiting { caller, request } in self.parked.take(volume) {
+        for Waiting { caller, request } in self.table(volume).take_parked() {
             let is_write = request.is_write();
             match request.bytes().filter(|_| is_write || caller.waits_for_space) {
                 Some(own)
@@ -121,7 +105,7 @@ impl Lane {
                     caller.answer(&mut self.cx, Err(Error::NoSpace));
                     refused.push((own, is_write));
                 }
-                _ => self.parked.push(volume, Waiting { caller, request }),
+                _ => self.table(volume).park(Waiting { caller, request }),
             }
         }
     }

@@ -57,8 +57,8 @@ impl Lane {
         tracing::info!(volume = volume.name, is_forced = !attachments.is_handed_over, "moved here");
         self.cx.rare.count(Rare::VolumeMovedHere);
         // What was being asked of the last holder came before all that is parked.
-        for waiting in visit.end(&mut self.cx).into_iter().chain(self.parked.take(id)) {
-            self.parked.push(id, waiting);
+        for waiting in visit.end(&mut self.cx).into_iter().chain(self.table(id).take_parked()) {
+            self.table(id).park(waiting);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What of a lane's report each manager is sent.
 //!
-//! Invariant: a regular report is whole, and so is the first after a broken link. Every move goes to every manager
+//! Invariant: the first report after a broken link is whole, and so are the regular ones after any change. Every move goes to every manager
 //! once it has waited for [`MOVE_PATIENCE`].
 
 use std::collections::BTreeSet;
@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{ManagerId, Move};
-use holdfast_wire::control::{LaneReport, Sequel, VolumeReport};
+use holdfast_wire::control::{LaneReport, Sequel, VolumeReport, pause_between_whole_reports};
 
 /// Guests wait for a move, so a lost one is soon repeated.
 pub const MOVE_PATIENCE: Duration = Duration::from_millis(100);
+/// A manager whose map was behind has passed a change over, and one that has failed to record it waits to be told again.
+const WHOLE_AFTER_A_CHANGE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Reporting {
@@ -23,12 +25,21 @@ pub struct Reporting {
     pub quickest: Option<ManagerId>,
     /// Of the moves that are outstanding.
     pub repeat_at: Option<Time>,
+    /// How many the map has.
+    pub groups: u32,
+    /// Regular reports are whole before the first of these, and from the second on.
+    whole_until: Time,
+    whole_at: Time,
 }
 
 impl Reporting {
     pub fn handle_down(&mut self, manager: ManagerId) {
-        self.up_to_date.remove(&manager);
+        self.owe_whole_report(manager);
         self.quickest.take_if(|it| *it == manager);
+    }
+
+    pub fn owe_whole_report(&mut self, manager: ManagerId) {
+        self.up_to_date.remove(&manager);
     }
 
     pub fn share_out(
@@ -43,9 +54,14 @@ impl Reporting {
         let repeats = is_regular || self.repeat_at.is_some_and(|at| at <= now);
         let repeat_at = self.repeat_at.filter(|_| !repeats).unwrap_or(now + MOVE_PATIENCE);
         self.repeat_at = volumes.iter().any(|it| it.step.is_some()).then_some(repeat_at);
-        let last = self.last.take().filter(|_| !is_regular);
-        let changes =
-            last.and_then(|(number, old)| Some((number, changed(&old, &volumes, repeats)?)));
+        let mut changes = (self.last.take())
+            .and_then(|(number, old)| Some((number, changed(&old, &volumes, repeats)?)));
+        if changes.as_ref().is_none_or(|(_, changed)| !changed.is_empty()) {
+            self.whole_until = now + WHOLE_AFTER_A_CHANGE;
+        }
+        if is_regular && !(self.whole_until..self.whole_at).contains(&now) {
+            (changes, self.whole_at) = (None, now + pause_between_whole_reports(self.groups));
+        }
         let for_one = |&manager: &ManagerId| {
             let is_up_to_date = !self.up_to_date.insert(manager);
             let Some((number, changed)) = changes.as_ref().filter(|_| is_up_to_date) else {
@@ -118,6 +134,18 @@ mod tests {
             assert_eq!(tell(it, 1010, volumes, true), [(1, 0), (1, 1)]);
             assert_eq!(tell(it, 1100, volumes, true), [(0, 0); 2]);
             assert_eq!(tell(it, 1110, volumes, true), [(1, 1); 2]);
+        }
+    }
+
+    #[test]
+    fn in_a_large_fleet_few_regular_reports_are_whole_unless_something_has_changed() {
+        for (groups, whole) in
+            [(1000, Vec::from_iter(1..30)), (38_400, vec![1, 2, 3, 13, 20, 21, 22])]
+        {
+            let it = &mut Reporting { groups, ..Reporting::default() };
+            let is_whole =
+                |&second: &u64| tell(it, second * 1000, 10 + second / 20, false)[0].0 > 1;
+            assert_eq!(Vec::from_iter((1..30).filter(is_whole)), whole);
         }
     }
 

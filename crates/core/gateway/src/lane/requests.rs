@@ -4,7 +4,7 @@
 
 use holdfast_block::{Time, VolumeId};
 
-use super::{Client, Lane};
+use super::{Client, Lane, Table};
 use crate::attachment::Access;
 use crate::context::Rare;
 use crate::relay::Visit;
@@ -17,7 +17,7 @@ impl Lane {
     pub fn has_room(&self, id: ClientId) -> bool {
         let Some(client) = self.clients.get(&id) else { return true };
         let limits = &self.cx.config.limits;
-        let waiting_bytes = self.parked.used_bytes(client.volume)
+        let waiting_bytes = self.tables.get(&client.volume).map_or(0, Table::parked_bytes)
             + self.visits.get(&client.volume).map_or(0, Visit::used_bytes);
         let volume = self.volumes.get(&client.volume);
         if waiting_bytes >= limits.guaranteed_bytes
@@ -62,20 +62,35 @@ impl Lane {
         waits_for_space: bool,
     ) {
         self.set_time(now);
-        let Some(client) = self.clients.get(&id) else { return };
+        let Some(&client) = self.clients.get(&id) else { return };
         let stamp = self.cx.meter.arrive(now, client.volume, &request);
         let pin = pin.map(Pin::key);
-        self.route(Waiting {
-            caller: ClientCall { client: id, tag, stamp, receipt: None, pin, waits_for_space },
-            request,
-        });
+        self.route_for(
+            client,
+            Waiting {
+                caller: ClientCall { client: id, tag, stamp, receipt: None, pin, waits_for_space },
+                request,
+            },
+        );
+    }
+
+    pub(super) fn table(&mut self, volume: VolumeId) -> &mut Table {
+        self.tables.entry(volume).or_default()
+    }
+
+    pub(super) fn parked(&self, volume: VolumeId) -> impl Iterator<Item = &Waiting> {
+        self.tables.get(&volume).into_iter().flat_map(Table::parked)
     }
 
     pub(super) fn route(&mut self, waiting: Waiting) {
-        let id = waiting.caller.client;
-        let Some(&client @ Client { volume, .. }) = self.clients.get(&id) else {
-            return self.cx.meter.abandon(waiting.caller.stamp);
-        };
+        match self.clients.get(&waiting.caller.client) {
+            Some(&client) => self.route_for(client, waiting),
+            None => self.cx.meter.abandon(waiting.caller.stamp),
+        }
+    }
+
+    fn route_for(&mut self, client: Client, waiting: Waiting) {
+        let (id, volume) = (waiting.caller.client, client.volume);
         let is_write = waiting.request.is_write();
         match client.access {
             Access::ReadOnly if is_write => {
@@ -88,12 +103,12 @@ impl Lane {
                 }
                 self.start(client, waiting);
             }
-            Access::Relayed if !is_write && self.parked.of(volume).next().is_none() => {
+            Access::Relayed if !is_write && self.parked(volume).next().is_none() => {
                 let visit = self.visits.get_mut(&volume).expect("a successor has a visit");
                 visit.submit(&mut self.cx, waiting);
             }
             Access::Relayed | Access::Parked => {
-                self.parked.push(volume, waiting);
+                self.table(volume).park(waiting);
                 self.cx.has_news = true;
             }
             Access::Revoked => waiting.caller.answer(&mut self.cx, Err(Error::Revoked)),
@@ -103,20 +118,18 @@ impl Lane {
 
     /// Hands a request to its volume, unless it must follow an earlier one.
     fn start(&mut self, client: Client, Waiting { mut caller, request }: Waiting) {
-        if self.must_follow(client.volume, &request)
-            || self.open_reads.hold_up(caller.client, &request)
-        {
+        let table = self.tables.entry(client.volume).or_default();
+        if table.holds_up(caller.client, &request) {
             self.cx.rare.count(Rare::RequestFollowed);
-            return self.parked.push(client.volume, Waiting { caller, request });
+            return table.park(Waiting { caller, request });
         }
         let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
         if !volume.is_ready_for(&mut self.cx, Caller::Client(caller), &request) {
-            self.parked.push(client.volume, Waiting { caller, request });
+            table.park(Waiting { caller, request });
             return self.finish_half_done(client.volume, true);
         }
-        caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);
         caller.receipt =
-            caller.receipt.or(self.open_reads.begin(client.volume, caller.client, &request));
+            table.open((client.volume, caller.client), &request, self.cx.next_number());
         self.last_was_write = request.is_write();
         self.with_volume(client.volume, |volume, cx| {
             volume.submit(cx, Caller::Client(caller), client.origin, request);
@@ -125,6 +138,6 @@ impl Lane {
 
     /// Looks again at each parked request. Those that must still wait are parked again.
     pub(super) fn unpark(&mut self, volume: VolumeId) {
-        self.parked.take(volume).into_iter().for_each(|waiting| self.route(waiting));
+        self.table(volume).take_parked().into_iter().for_each(|waiting| self.route(waiting));
     }
 }

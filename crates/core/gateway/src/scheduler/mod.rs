@@ -7,56 +7,42 @@
 //! Invariant: only work that is on the wire holds a place in a gate, so work that waits for anything
 //! else holds nobody up. Whoever is refused stands in that gate's line, and is called when it opens.
 
+mod ceiling;
+mod floods;
+mod gate;
+mod link;
 mod overload;
 mod path;
+mod throat;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_block::{Block, Content, OBJECT_BLOCKS, Time, VolumeId};
 use holdfast_map::ShardId;
-use holdfast_share::{Baseline, Census, Crowd, Funnel, Line, Rank, Terms, Turn, Window, cost_of};
+use holdfast_share::{Crowd, Funnel, Line, Rank, Turn, Window, cost_of};
+use holdfast_wire::lateness::Losses;
 use rustc_hash::FxHashMap;
 
 use crate::config::Fairness;
 use crate::flow::{Class, Conditions};
 use crate::timers::RouteUser;
-use overload::Overload;
-use path::Path;
+use floods::Floods;
+pub use gate::Direction;
+use gate::Gate;
+use link::{Link, PROMPT_QUEUE, Surroundings, Tier};
+use throat::Throat;
 
-/// Prompt work yields only to a longer queue than the rest does, in whatever lane that is.
-const PROMPT_QUEUE: Duration = Duration::from_millis(40);
-/// What the funnels allow for each round trip. A write or a check makes two.
-const COMMON_QUEUE: Duration = Duration::from_millis(25);
-/// What a funnel lets out however late every answer is.
-const LEAST_FUNNEL: u32 = cost_of(1);
+/// A lane that is later than this has been stopped, and is not merely busy.
+const LEAST_STOP: Duration = Duration::from_millis(10);
 /// A check has no data, and needs no drive.
 const CHECK_COST: u32 = 1;
-/// Where answers usually take longer than this, the same rate keeps more work outstanding.
-const QUICK_ANSWER: Duration = Duration::from_micros(600);
-/// The same for the latest answers. The lane's gates let no flood delay them so long.
-const SLOW_ANSWER: Duration = Duration::from_micros(1500);
-/// Bulk work's guarantee grows with that up to so many times. Beyond, it must show that it makes no queue.
-const MOST_SLOWNESS: f32 = 4.0;
-/// A lane's busy work is guaranteed what so many shards would give it, and its bulk work what one would.
-const MOST_SHARDS: f32 = 2.0;
-/// Lanes that share a shard all hear the same good news, so each grows to only so many times its guarantee.
-const MOST_GROWTH: f32 = 4.0;
-/// The time of a larger message says more of its size than of the path.
-const MOST_TYPICAL: u32 = cost_of(8);
-/// Busy work is guaranteed this many times what bulk work is.
-const BUSY_WINDOWS: u32 = 4;
-/// In a line, other work is charged this many times what prompt work is, and background work so many times more again.
+/// In a line, work is charged this many times its cost. Background work is charged so many times more again, and
+/// prompt work only its cost while the queue is held short for it.
 const PRICE: u32 = 4;
 /// Smaller pieces would cost the servers more than they spare other tenants.
 const LEAST_PIECE_BLOCKS: u32 = 16;
-
-/// The two use different halves of a link, and take very different times.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Direction {
-    Read,
-    Write,
-}
+const LEAST_SPARSE_PIECE_BLOCKS: u32 = 64;
 
 /// A message that would like to leave.
 #[derive(Clone, Copy)]
@@ -75,13 +61,16 @@ pub struct Bid {
 /// A message's places in the gates. Give it to [`Scheduler::finish`] or [`Scheduler::cancel`].
 #[must_use]
 pub struct Ticket {
+    volume: VolumeId,
     shard: ShardId,
     direction: Direction,
     sent_at: Time,
+    /// [`Scheduler::stopped`] as it was then.
+    stopped: Duration,
     class: Class,
     cost: u32,
     rank: Option<Rank>,
-    link: Option<(Place, Turn)>,
+    link: Option<Turn>,
     lane: Option<(Place, Turn)>,
     /// The link's gate or the funnel is filling, so it needs to hear when a write is held.
     pub wants_arrival: bool,
@@ -97,135 +86,85 @@ enum Place {
     Bulk,
 }
 
-/// A link has a gate for each. The later yield to a shorter queue.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Tier {
-    Prompt,
-    Awaited,
-    Bulk,
-}
-
-impl Tier {
-    fn of(class: Class) -> Self {
-        match class {
-            Class::Prompt { .. } => Self::Prompt,
-            Class::Light | Class::Busy => Self::Awaited,
-            Class::Bulk | Class::Background => Self::Bulk,
-        }
-    }
-}
-
 type GateId = (Place, Direction);
-
-struct Gate {
-    window: Window,
-    line: Line<VolumeId, RouteUser>,
-}
-
-struct Link {
-    gates: [[Gate; 2]; 3],
-    paths: [Path; 2],
-    /// What the shard last said of them.
-    rivals: u8,
-}
 
 pub struct Scheduler {
     rules: Fairness,
-    funnels: [(Funnel, Line<VolumeId, RouteUser>); 2],
-    busy: [Gate; 2],
-    bulk: [Gate; 2],
-    /// Until the drives have done.
-    baselines: [Baseline; 2],
-    /// The mean of the last dozen or so of those that were no bulk work, with whatever queue they met.
-    latest: [Duration; 2],
+    /// For how long the lane has been kept from running, in all, and when that last ended. Answers lay unread meanwhile.
+    stopped: Duration,
+    resumed: Time,
+    throats: [Throat; 2],
     links: FxHashMap<ShardId, Link>,
-    overloads: [Overload; 2],
     /// The gates whose lines are not empty.
     contended: BTreeSet<GateId>,
     /// Who may send one message past the lines.
     called: Option<(RouteUser, GateId)>,
     crowd: Crowd,
-    /// The pairs of volume and shard between which the lane has bulk work.
-    floods: Census,
-}
-
-impl Gate {
-    fn pair(size: u32) -> [Self; 2] {
-        [(); 2].map(|()| Self { window: Window::new(size), line: Line::default() })
-    }
+    /// Its last read found no data, so its next probably moves none either.
+    sparse: Option<VolumeId>,
+    floods: Floods,
 }
 
 impl Scheduler {
     pub fn new(rules: Fairness) -> Self {
         Self {
             rules,
-            funnels: [(); 2].map(|()| (Funnel::new(rules.first_funnel), Line::default())),
-            busy: Gate::pair(rules.bulk_window * BUSY_WINDOWS),
-            bulk: Gate::pair(rules.bulk_window),
-            baselines: Default::default(),
-            latest: Default::default(),
-            overloads: Default::default(),
+            stopped: Duration::ZERO,
+            resumed: Time(0),
+            throats: [1, 2].map(|round_trips| Throat::new(round_trips, rules.first_funnel)),
             links: FxHashMap::default(),
             contended: BTreeSet::new(),
             called: None,
             crowd: Crowd::default(),
-            floods: Census::default(),
+            sparse: None,
+            floods: Floods::new(rules.bulk_window),
         }
     }
 
     fn link(&mut self, shard: ShardId) -> &mut Link {
-        let pair = |halves| Gate::pair(halves * self.rules.first_window / 2);
-        let new = || Link { gates: [3, 2, 2].map(pair), paths: Default::default(), rivals: 0 };
-        self.links.entry(shard).or_insert_with(new)
+        self.links.entry(shard).or_insert_with(|| Link::new(self.rules.first_window))
     }
 
     fn gate(&mut self, (place, direction): GateId) -> &mut Gate {
         let gates = match place {
             Place::Link(shard, tier) => &mut self.link(shard).gates[tier as usize],
             Place::Funnel => unreachable!("it has no plain window"),
-            Place::Busy => &mut self.busy,
-            Place::Bulk => &mut self.bulk,
+            Place::Busy => &mut self.floods.busy,
+            Place::Bulk => &mut self.floods.bulk,
         };
         &mut gates[direction as usize]
     }
 
     fn line(&mut self, id: GateId) -> &mut Line<VolumeId, RouteUser> {
         match id {
-            (Place::Funnel, direction) => &mut self.funnels[direction as usize].1,
+            (Place::Funnel, direction) => &mut self.throats[direction as usize].line,
             _ => &mut self.gate(id).line,
         }
     }
 
     fn funnel(&mut self, direction: Direction) -> &mut Funnel {
-        &mut self.funnels[direction as usize].0
+        &mut self.throats[direction as usize].funnel
     }
 
     fn opens_at(&self, (place, direction): GateId) -> Time {
         let gates = match place {
-            Place::Funnel => return self.funnels[direction as usize].0.opens_at(),
+            Place::Funnel => return self.throats[direction as usize].funnel.opens_at(),
             Place::Link(shard, tier) => &self.links[&shard].gates[tier as usize],
-            Place::Busy => &self.busy,
-            Place::Bulk => &self.bulk,
+            Place::Busy => &self.floods.busy,
+            Place::Bulk => &self.floods.bulk,
         };
         gates[direction as usize].window.opens_at()
     }
 
-    fn slowness(&self, direction: Direction) -> f32 {
-        self.usual(direction).div_duration_f32(QUICK_ANSWER).max(1.0)
+    /// The lane has woken so much later than it meant to.
+    pub fn note_own_delay(&mut self, now: Time, delay: Duration) {
+        if delay > LEAST_STOP {
+            (self.stopped, self.resumed) = (self.stopped + delay, now);
+        }
     }
 
-    /// Busy work is judged by its rate and guaranteed one, however long answers take at present.
-    fn present_slowness(&self, direction: Direction) -> f32 {
-        let latest = self.latest[direction as usize];
-        self.slowness(direction).max(latest.div_duration_f32(SLOW_ANSWER))
-    }
-
-    /// Reads that vary more than commits do have queued behind each other.
-    fn usual(&self, direction: Direction) -> Duration {
-        let spreads = self.baselines.iter().filter_map(Baseline::spread);
-        let own = &self.baselines[direction as usize];
-        let spread = if direction == Direction::Read { spreads.min() } else { own.spread() };
-        own.quickest() + spread.unwrap_or_default()
+    pub fn note_losses(&mut self, now: Time, losses: Losses) {
+        self.throats.iter_mut().for_each(|it| it.note_losses(now, losses));
     }
 
     pub fn note_light(&mut self, now: Time, volume: VolumeId) {
@@ -255,9 +194,10 @@ impl Scheduler {
     ) -> Conditions {
         let link = shard.and_then(|it| self.links.get(&it));
         Conditions {
-            leeway: self.rules.leeway * self.slowness(direction),
-            busy_leeway: self.rules.leeway * self.present_slowness(direction),
-            is_congested: link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
+            leeway: self.rules.leeway * self.floods.slowness(direction),
+            busy_leeway: self.rules.leeway * self.floods.present_slowness(direction),
+            is_congested: self.throats[direction as usize].is_congested(now)
+                || link.is_some_and(|it| it.paths[direction as usize].is_congested(now)),
             is_committing: false,
             unsaved: 0,
         }
@@ -265,12 +205,12 @@ impl Scheduler {
 
     /// How much bulk work the lane lets out while that is in anybody's way.
     pub fn bulk_window(&self, direction: Direction) -> u32 {
-        self.bulk[direction as usize].window.size()
+        self.floods.bulk[direction as usize].window.size()
     }
 
     pub fn holds_back_writes_of(&self, volume: VolumeId) -> bool {
         let write = Direction::Write as usize;
-        self.bulk[write].line.has(volume) || self.funnels[write].1.has(volume)
+        self.floods.bulk[write].line.has(volume) || self.throats[write].line.has(volume)
     }
 
     /// The size to which bulk work is cut, so that several pieces fit its narrowest gate.
@@ -284,11 +224,14 @@ impl Scheduler {
         let mut size = link.map_or(self.rules.first_window, |it| {
             it.gates[Tier::Bulk as usize][direction as usize].window.size()
         });
-        size = size.min(self.funnels[direction as usize].0.window().size());
+        size = size.min(self.throats[direction as usize].funnel.window().size());
         if self.is_crowded(now, volume, shard) {
             size = size.min(self.bulk_window(direction) / 2);
         }
-        let least = LEAST_PIECE_BLOCKS.min(self.rules.first_window);
+        let least = match direction == Direction::Read && self.sparse == Some(volume) {
+            true => LEAST_SPARSE_PIECE_BLOCKS,
+            false => LEAST_PIECE_BLOCKS.min(self.rules.first_window),
+        };
         1 << (size / 2).clamp(least, OBJECT_BLOCKS.into()).ilog2()
     }
 
@@ -298,9 +241,11 @@ impl Scheduler {
         let link = Place::Link(shard, Tier::of(class));
         let lane = Some(if class == Class::Busy { Place::Busy } else { Place::Bulk })
             .filter(|_| class >= Class::Busy && self.is_crowded(now, volume, Some(shard)));
-        let needed = [link].into_iter().chain(lane).chain([Place::Funnel]);
+        let goes_by =
+            class.is_prompt() && self.throats[direction as usize].lets_prompt_work_by(now);
+        let needed = [link].into_iter().chain(lane).chain((!goes_by).then_some(Place::Funnel));
         let price = match class {
-            Class::Prompt { .. } => 1,
+            Class::Prompt { .. } if self.throats[direction as usize].is_held(now) => 1,
             Class::Background => PRICE * PRICE,
             _ => PRICE,
         };
@@ -310,22 +255,24 @@ impl Scheduler {
             return None;
         }
         if class.is_heavy() {
-            self.floods.note(now, [volume.0, shard.server.0 ^ u64::from(shard.index) << 48]);
+            self.floods.note_heavy(now, volume, shard);
         }
         let lane = lane.map(|it| (it, self.gate((it, direction)).window.take(now, cost)));
         let funnel = self.funnel(direction);
-        let rank = Some(funnel.take(now, cost));
+        let rank = (!goes_by).then(|| funnel.take(now, cost));
         let is_filling = |it: &Window| it.in_flight() > it.size() / 2;
         let is_funnel_filling = is_filling(funnel.window());
         let gate = self.gate((link, direction));
-        let link = Some((link, gate.window.take(now, cost)));
+        let link = Some(gate.window.take(now, cost));
         let wants_arrival = is_funnel_filling
             || is_filling(&gate.window)
             || self.links[&shard].paths[direction as usize].is_congested(now);
         Some(Ticket {
+            volume,
             shard,
             direction,
             sent_at: now,
+            stopped: self.stopped,
             class,
             cost,
             rank,
@@ -338,22 +285,19 @@ impl Scheduler {
     /// The same for a check that no write has paid for. It passes only the funnel, before its volume's other work.
     pub fn try_check(&mut self, now: Time, volume: VolumeId, sender: RouteUser) -> Option<Rank> {
         let needed = [(Place::Funnel, Direction::Write)].into_iter();
-        let is_admitted = self.admit(now, needed, (volume, sender, Time(0)), cost_of(0));
+        let is_admitted = self.admit(now, needed, (volume, sender, Time(0)), cost_of(0) * PRICE);
         is_admitted.then(|| self.funnel(Direction::Write).take(now, CHECK_COST))
     }
 
     /// `took` is `None` if the check will not be answered.
     pub fn finish_check(&mut self, now: Time, rank: Rank, took: Option<Duration>) {
         match took {
-            Some(took) => self.time_funnel(now, Direction::Write, rank, took),
+            Some(took) if now - self.resumed < took => {
+                _ = self.funnel(Direction::Write).pass(now, rank)
+            }
+            Some(took) => self.throats[Direction::Write as usize].note_answer(now, rank, took),
             None => self.funnel(Direction::Write).cancel(now, rank),
         }
-    }
-
-    fn time_funnel(&mut self, now: Time, direction: Direction, rank: Rank, took: Duration) {
-        let allowed = if direction == Direction::Write { COMMON_QUEUE * 2 } else { COMMON_QUEUE };
-        let terms = Terms { allowed, least: LEAST_FUNNEL as f32, most: f32::MAX };
-        self.funnel(direction).finish(now, rank, took, terms);
     }
 
     /// Whether it may pass all these gates. If not, it stands in the line of the first that refuses.
@@ -383,47 +327,19 @@ impl Scheduler {
     /// The message and its answer have crossed the network. It spent `in_store` at a drive.
     pub fn note_arrival(&mut self, now: Time, ticket: &mut Option<Ticket>, in_store: Duration) {
         let Some(ticket) = ticket else { return };
-        let Some((place, turn)) = ticket.link.take() else { return };
+        let Some(turn) = ticket.link.take() else { return };
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
-        let took = (now - ticket.sent_at).saturating_sub(in_store.min(PROMPT_QUEUE * 2));
-        ticket
-            .rank
-            .take()
-            .into_iter()
-            .for_each(|it| self.time_funnel(now, ticket.direction, it, took));
-        let is_crowded = self.crowd.is_present(now) || self.link(ticket.shard).rivals > 0;
-        let is_waiting = !self.gate((place, ticket.direction)).line.is_empty();
-        let overload = &mut self.overloads[ticket.direction as usize];
-        let paths = &mut self.links.get_mut(&ticket.shard).expect("it has a gate").paths;
-        let path = &mut paths[ticket.direction as usize];
-        path.note_answer(now, took, overload.is_held(now));
-        if Tier::of(ticket.class) == Tier::Awaited {
-            overload.note_answer(
-                now,
-                ticket.cost,
-                path.long_queue_has_lasted(now, took),
-                is_waiting,
-            );
+        let elsewhere = in_store.min(PROMPT_QUEUE * 2) + (self.stopped - ticket.stopped);
+        let took = (now - ticket.sent_at).saturating_sub(elsewhere);
+        let (tier, throat) = (Tier::of(ticket.class), &mut self.throats[ticket.direction as usize]);
+        ticket.rank.take().into_iter().for_each(|it| throat.note_answer(now, it, took));
+        if tier == Tier::Awaited {
+            throat.note_carried(now, ticket.cost, took);
         }
-        // Very many links may share one wire, so the rest is guaranteed under one small request.
-        let allowed = path.allowed_queue(now, is_crowded && overload.is_held(now));
-        let (queue, requests) = match Tier::of(ticket.class) {
-            Tier::Prompt => (PROMPT_QUEUE, 1.0),
-            // Floods alone may have the longer queue, in which their requests make larger batches.
-            Tier::Bulk if is_crowded => (allowed / 2, 0.25),
-            Tier::Awaited if overload.is_futile(now) => (allowed, 2.0),
-            _ => (allowed, 0.25),
-        };
-        let least = requests * cost_of(1) as f32;
-        let mut allowed = path.distance() + queue;
-        // Scans that are a lane's only reads take their own queue for distance. Its commits know better.
-        let writes = &paths[Direction::Write as usize];
-        if ticket.class >= Class::Bulk && is_crowded && writes.is_congested(now) {
-            let is_held = self.overloads[Direction::Write as usize].is_held(now);
-            allowed = allowed.min(writes.distance() + writes.allowed_queue(now, is_held) / 2);
-        }
-        let terms = Terms { allowed, least, most: f32::MAX };
-        self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
+        let (links, is_awaited) = (self.links.len(), self.crowd.is_present(now));
+        let around = Surroundings { throats: &self.throats, links, is_awaited };
+        let link = self.links.get_mut(&ticket.shard).expect("it has a gate");
+        link.finish(now, (tier, ticket.direction, turn), (ticket.sent_at, took), around);
     }
 
     pub fn finish_read(
@@ -433,11 +349,21 @@ impl Scheduler {
         in_store: Duration,
         blocks: &[Block],
     ) {
-        self.note_arrival(now, &mut ticket, in_store);
         let has_data =
             |it: &Block| matches!(&it.content, Content::Data { bytes, .. } if !bytes.is_empty());
+        let has_data = blocks.iter().any(has_data);
+        if let Some(ticket) = &mut ticket {
+            self.sparse.take_if(|it| *it == ticket.volume);
+            if !has_data {
+                ticket.rank.iter_mut().for_each(|it| it.refund(CHECK_COST));
+                ticket.link.iter_mut().for_each(|it| it.refund(CHECK_COST));
+                self.sparse =
+                    Some(ticket.volume).filter(|_| ticket.class >= Class::Bulk).or(self.sparse);
+            }
+        }
+        self.note_arrival(now, &mut ticket, in_store);
         // Holes are read without the drive, and would make it seem quicker than it is.
-        match blocks.iter().any(has_data) {
+        match has_data {
             true => self.finish(now, ticket),
             false => self.cancel(now, ticket),
         }
@@ -450,45 +376,19 @@ impl Scheduler {
         if let Some(rank) = ticket.rank.take() {
             self.funnel(ticket.direction).pass(now, rank);
         }
-        if ticket.class < Class::Bulk {
-            let latest = &mut self.latest[ticket.direction as usize];
-            *latest = (*latest * 15 + took) / 16;
-        }
-        let baseline = &mut self.baselines[ticket.direction as usize];
-        match !ticket.class.is_heavy() && ticket.cost <= MOST_TYPICAL {
-            true => baseline.note(now, took),
-            false => baseline.note_unusual(now, took),
-        }
+        self.floods.note_answer(now, (ticket.direction, ticket.class, ticket.cost), took);
         if let Some((place, turn)) = ticket.lane.take() {
-            let terms = self.terms(now, (place, ticket.direction), ticket.shard);
-            if self.gate((place, ticket.direction)).window.size() as f32 >= terms.least * 2.0 {
-                self.baselines[ticket.direction as usize].hold(now);
-            }
-            self.gate((place, ticket.direction)).window.finish(now, turn, took, terms);
+            let rivals = self.links[&ticket.shard].rivals;
+            self.floods.finish(now, (place == Place::Busy, ticket.direction, turn), took, rivals);
         }
         self.cancel(now, Some(ticket));
     }
 
-    /// For one of the lane's own gates.
-    fn terms(&self, now: Time, (place, direction): GateId, shard: ShardId) -> Terms {
-        // Each of the lane's floods has an equal part of its shard, whoever the others belong to.
-        let rivals = self.links[&shard].rivals.max(1);
-        let shards = f32::from(self.floods.count(now).max(1)) / f32::from(rivals);
-        let windows = match place {
-            Place::Busy => {
-                BUSY_WINDOWS as f32 * shards.min(MOST_SHARDS) * self.present_slowness(direction)
-            }
-            _ => shards.min(1.0) * self.slowness(direction).min(MOST_SLOWNESS),
-        };
-        let allowed = self.usual(direction) * 9 / 8;
-        let least = self.rules.bulk_window as f32 * windows;
-        Terms { allowed, least, most: if shards < 1.0 { least * MOST_GROWTH } else { f32::MAX } }
-    }
-
     /// Gives up its places, and learns nothing from it.
     pub fn cancel(&mut self, now: Time, ticket: Option<Ticket>) {
-        let Some(Ticket { direction, rank, link, lane, .. }) = ticket else { return };
+        let Some(Ticket { shard, direction, class, rank, link, lane, .. }) = ticket else { return };
         rank.into_iter().for_each(|rank| self.funnel(direction).cancel(now, rank));
+        let link = link.map(|turn| (Place::Link(shard, Tier::of(class)), turn));
         for (place, turn) in link.into_iter().chain(lane) {
             self.gate((place, direction)).window.cancel(now, turn);
         }

@@ -1,4 +1,4 @@
-//! Whether a lane holds its links' queues short. It has one for each direction, since they may share one full wire.
+//! Whether a lane holds the queue that all its work meets short.
 //!
 //! Invariant: it does so only after a long queue has stood, and only while that costs little. A full
 //! wire carries as much with a short queue. A path that is slow for any other reason carries far less.
@@ -9,7 +9,7 @@ use holdfast_block::Time;
 
 /// For how long a long queue stands before it is taken for an overload's, and for none of the gateways' making.
 const BEGINS_AFTER: Duration = Duration::from_millis(50);
-const DRAINS_WITHIN: Duration = Duration::from_secs(2);
+const DRAINS_WITHIN: Duration = Duration::from_millis(700);
 const RATE_OVER: Duration = Duration::from_millis(100);
 const PEAK_OVER: Duration = Duration::from_secs(2);
 const HELD_FOR: Duration = Duration::from_millis(400);
@@ -42,10 +42,6 @@ enum State {
 impl Overload {
     pub fn is_held(&self, now: Time) -> bool {
         matches!(self.state, State::Held { until, .. } if now < until)
-    }
-
-    pub fn is_futile(&self, now: Time) -> bool {
-        matches!(self.state, State::Futile { until } if now < until)
     }
 
     /// A long queue has `stood` so long on its path.

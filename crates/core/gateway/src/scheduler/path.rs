@@ -6,8 +6,10 @@
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_share::{Baseline, LONGEST_PATH};
+use holdfast_share::Baseline;
 
+/// No path in a data centre is longer. So a queue that never drains is not taken for distance.
+const LONGEST_PATH: Duration = Duration::from_millis(20);
 /// The queue that an overloaded path is held to, if the path is short.
 const SHORT_QUEUE: Duration = Duration::from_millis(4);
 /// A queue that stands at this length is an overload's.

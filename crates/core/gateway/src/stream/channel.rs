@@ -7,6 +7,7 @@ use holdfast_map::Site;
 use holdfast_wire::stream::{Request, StreamId};
 
 use crate::context::Context;
+use crate::shared_word::Place;
 use crate::timers::StreamKey;
 
 pub struct Channel {
@@ -19,6 +20,10 @@ pub struct Channel {
 }
 
 impl Channel {
+    pub fn place(&self) -> Place {
+        (self.id.group, self.epoch)
+    }
+
     pub fn ask(&self, cx: &mut Context, request: Request) {
         cx.outbox.ask(&self.site, self.id, request);
     }

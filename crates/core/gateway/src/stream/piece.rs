@@ -17,6 +17,7 @@ use crate::parent_read::{ParentRead, Purpose};
 use crate::scheduler::Direction;
 use crate::{GuestId, Origin};
 
+#[derive(Clone)]
 pub struct Piece {
     pub request: RequestKey,
     pub extent: Extent,
@@ -269,7 +270,7 @@ impl Piece {
         }
     }
 
-    fn become_write(&mut self, data: Bytes, ack: Ack) {
+    pub fn become_write(&mut self, data: Bytes, ack: Ack) {
         self.work = Work::Write { data: Some(data), ack };
         (self.merged, self.beneath, self.awaits_parents) = (true, None, false);
     }

@@ -62,6 +62,8 @@ enum Owner {
     Flattening,
     /// It goes on when the clone's own group has answered, whatever it says.
     ParentRead(Box<ParentRead>),
+    /// The requests of these patches, which travel as one piece.
+    Joined(Vec<Piece>),
 }
 
 struct Pending {
@@ -131,6 +133,26 @@ impl Requests {
             range.clone(),
             Gathered::for_status(&range),
         )
+    }
+
+    /// Returns the request whose one piece stands for both, the first of which may be several already.
+    pub fn join(&mut self, earlier: &Piece, later: &Piece) -> RequestKey {
+        if let Owner::Joined(parts) = &mut self.pending[earlier.request.0].owner {
+            parts.push(later.clone());
+            return earlier.request;
+        }
+        let parts = vec![earlier.clone(), later.clone()];
+        let key = self.insert(Owner::Joined(parts), 0..0, Gathered::Nothing);
+        self.pending[key.0].pieces_left = 1;
+        key
+    }
+
+    /// Undoes that, if the request was made by it.
+    pub fn part(&mut self, key: RequestKey) -> Option<Vec<Piece>> {
+        let Owner::Joined(parts) = &mut self.pending[key.0].owner else { return None };
+        let parts = std::mem::take(parts);
+        self.pending.remove(key.0);
+        Some(parts)
     }
 
     fn insert(&mut self, owner: Owner, range: Range<u64>, gathered: Gathered) -> RequestKey {
@@ -254,6 +276,9 @@ impl Requests {
     /// Finishes a piece of a write, for which there was no space. If it `is_repeat`, there may have
     /// been space the first time.
     pub fn refuse(&mut self, cx: &mut Context, key: RequestKey, piece: Extent, is_repeat: bool) {
+        if let Some(parts) = self.part(key) {
+            return parts.iter().for_each(|it| self.refuse(cx, it.request, it.extent, is_repeat));
+        }
         let pending = &mut self.pending[key.0];
         let first = piece.object.volume_block(piece.first);
         let last = first + u64::from(piece.count) - 1;
@@ -307,6 +332,9 @@ impl Requests {
                 }
                 Owner::Flattening => self.copied.push(pending.answer.range.start),
                 Owner::ParentRead(parent_read) => cx.parent_reads.push_back(*parent_read),
+                Owner::Joined(parts) => {
+                    parts.iter().for_each(|it| self.finish(cx, it.request, result))
+                }
             }
         }
     }

@@ -17,7 +17,6 @@ use holdfast_wire::stream::{Merge, ParentRelation, Request, WINDOW_BLOCKS, Write
 use super::channel::Channel;
 use super::outstanding::Outstanding;
 use super::piece::{Ack, Piece, overlap};
-use super::word::Word;
 use crate::Origin;
 use crate::context::{Context, Rare};
 use crate::parent_read::RequestKey;
@@ -66,7 +65,6 @@ pub struct Writes {
     moved_at: Time,
     /// A guest has been told of a write since the last flush arrived.
     pub is_written: bool,
-    pub word: Word,
 }
 
 /// The primary said something that cannot be squared with what the lane has seen.
@@ -140,12 +138,10 @@ impl Writes {
         self.queue.iter_mut().for_each(|write| cx.scheduler.cancel(cx.now, write.ticket.take()));
         self.queue.range_mut(..self.sent).for_each(|write| write.is_repeat = true);
         self.queue.retain(|write| write.merge.is_none());
-        self.word.forget_check();
         *self = Self {
             queue: std::mem::take(&mut self.queue),
             postponed: self.postponed,
             is_written: self.is_written,
-            word: std::mem::take(&mut self.word),
             ..Self::default()
         };
     }
@@ -270,23 +266,29 @@ impl Writes {
             heavy: write.is_heavy,
             report_held: write.wants_held(),
         };
+        if message.report_held && !message.heavy && message.merge.is_none() {
+            cx.word.expect(channel.place(), cx.now);
+        }
         channel.ask(cx, Request::Write(message));
     }
 
     /// Applies a report that the writes up to `held` are held, and those up to `durable` durable.
+    /// Returns when the newest was sent of those that it is the first to call held.
     pub fn progress(
         &mut self,
         cx: &mut Context,
         outstanding: &mut Outstanding,
         (held, durable): (u64, u64),
         refusals: u64,
-    ) -> Result<(), OutOfStep> {
+    ) -> Result<Option<Time>, OutOfStep> {
         let missed_refusal = refusals > self.refusals;
         let furthest = held.max(durable);
         if missed_refusal || furthest > self.last_number || self.has_missed_a_merge(furthest) {
             return Err(OutOfStep);
         }
         let before = (self.sent, self.held);
+        let awaited = self.queue.range(self.held..self.sent);
+        let newest = awaited.take_while(|it| it.number <= furthest).last().map(|it| it.sent_at);
         self.note_arrivals(cx, furthest);
         let is_durable = |write: &&Unsaved| write.number <= durable;
         let count = self.queue.range(..self.sent).take_while(is_durable).count();
@@ -294,7 +296,6 @@ impl Writes {
             self.window_blocks -= write.window_blocks();
             cx.lateness.note_durable(cx.now - write.sent_at);
             cx.scheduler.finish(cx.now, write.ticket);
-            self.word.note(write.sent_at);
             self.is_written |= matches!(write.debt, Debt::Answer(_, ack) if ack != Ack::CopyUp);
             cx.meter.note_answered_write(cx.now, write.sent_at);
             Self::settle(cx, outstanding, write.debt);
@@ -312,7 +313,7 @@ impl Writes {
         if (self.sent, self.held) != before {
             self.moved_at = cx.now;
         }
-        Ok(())
+        Ok(newest)
     }
 
     fn note_arrivals(&mut self, cx: &mut Context, through: u64) {
@@ -385,12 +386,6 @@ impl Writes {
             overlap(write.extent, extent)
                 && !(position < self.held && write.may_be_shown_to(reader))
         })
-    }
-
-    /// When the newest write that a flush would have to wait for was last sent.
-    pub fn newest_retained_sent_at(&self) -> Option<Time> {
-        let is_retained = |write: &&Unsaved| matches!(write.debt, Debt::Durability(_));
-        self.queue.range(..self.held).rfind(is_retained).map(|write| write.sent_at)
     }
 
     /// Since when writes have been waiting without any of them getting further.

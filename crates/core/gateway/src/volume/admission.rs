@@ -14,26 +14,43 @@ use crate::context::Context;
 use crate::flow::{self, Class, Conditions, Kind, Treatment};
 use crate::parent_read::RequestKey;
 use crate::scheduler::Direction;
-use crate::stream::{Caller, Piece};
+use crate::stream::{Caller, Piece, Work};
 use crate::timers::Sleeper;
 
 /// The cost of the writes that are taken beyond those that can be on their way. Taking one costs the
 /// lane time, so it looks further only if a log's append may be behind them.
 const TAKEN_AHEAD: u32 = 256;
 const TAKEN_AHEAD_FOR_A_LOG: u32 = 4096;
+/// A volume's requests that are taken in one turn of the lane, over all its connections. Each costs
+/// its neighbours some microseconds, so it is fewer while any of those is waiting for an answer.
+const TAKEN_IN_A_TURN: u32 = 256;
+const TAKEN_IN_A_SHARED_TURN: u32 = 16;
 /// No volume has this id, so every volume's bulk work makes way for it.
 const ANY_LOG: VolumeId = VolumeId(u64::MAX);
 
 impl Volume {
     /// Whether its guests' next requests should stay unread for now.
     pub fn must_wait(&self, cx: &Context) -> bool {
+        if self.has_had_its_turn(cx) {
+            return true;
+        }
         let ahead = if self.appends.may_have_log() { TAKEN_AHEAD_FOR_A_LOG } else { TAKEN_AHEAD };
         let taken = |kind| self.outstanding.requests.unanswered_cost(kind);
         let is_blocked =
-            taken(Kind::SmallWrites) + taken(Kind::Checkpoint) + taken(Kind::OtherWrites)
+            [Kind::SmallWrites, Kind::Checkpoint, Kind::OtherWrites, Kind::LongerAppends]
+                .map(taken)
+                .iter()
+                .sum::<u32>()
                 > cx.scheduler.bulk_window(Direction::Write) + ahead
                 && cx.scheduler.holds_back_writes_of(self.spec().id);
         self.failure.is_none() && (is_blocked || cx.now < self.throttle.opens_at())
+    }
+
+    fn has_had_its_turn(&self, cx: &Context) -> bool {
+        let (turn, taken) = self.taken;
+        turn == cx.turn
+            && taken >= TAKEN_IN_A_SHARED_TURN
+            && (taken >= TAKEN_IN_A_TURN || cx.scheduler.is_crowded(cx.now, self.spec().id, None))
     }
 
     /// Whether all that its guests have lately asked for is bulk work, which is in a neighbour's way in this lane.
@@ -47,6 +64,7 @@ impl Volume {
     }
 
     pub(super) fn charge(&mut self, cx: &mut Context, caller: Caller, request: &Request) {
+        self.taken = (cx.turn, if self.taken.0 == cx.turn { self.taken.1 + 1 } else { 1 });
         self.throttle.charge(cx.now, self.grant.volume.limits, request);
         if caller.client().is_none() && *request != Request::Flush {
             self.throttle.note_visitor();
@@ -84,6 +102,9 @@ impl Volume {
             && kind == Kind::OtherWrites
             && is_idle(Kind::Appends)
             && is_idle(kind);
+        if (is_append || may_have_moved) && self.appends.dwarfs_a_log(bytes) {
+            return Kind::LongerAppends;
+        }
         let is_append = is_append && (self.appends.is_steady() || is_idle(Kind::Appends));
         if is_append || may_have_moved { Kind::Appends } else { kind }
     }
@@ -137,7 +158,13 @@ impl Volume {
 
     pub(super) fn enqueue(&mut self, cx: &mut Context, pieces: impl IntoIterator<Item = Piece>) {
         for piece in pieces {
-            self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].enqueue(cx, piece);
+            let stream = &mut self.streams[self.grant.volume.stripe_of(piece.extent.object.index)];
+            match piece.work {
+                Work::Patch { .. } => {
+                    stream.enqueue_patch(cx, &mut self.outstanding.requests, piece)
+                }
+                _ => stream.enqueue(cx, piece),
+            }
         }
     }
 

@@ -21,23 +21,35 @@ const LOG_LASTS: u16 = 256;
 /// A guest may begin as many commits at once as its queue has room for.
 const MOST_VOUCHED: u16 = 256;
 
+/// An append is another kind of work than one that has this many times fewer bytes, among so many flushes.
+const FAR_LONGER: u64 = 4;
+const RECENT_FLUSHES: u64 = 16;
+
 /// Where a write ended, and how many flushes had come before it.
 #[derive(Clone, Copy)]
 struct Tail {
     /// Where the writes that it continues began. A circular log comes back there.
     origin: u64,
     end: u64,
+    bytes: u64,
     /// They have gone far from there. A busy page that is rewritten, whole or in part, never does.
     is_sure: bool,
     flushes: u64,
 }
 
-impl Tail {
-    fn leads_to(&self, bytes: &Range<u64>, flushes: u64, may_wrap: bool) -> bool {
-        let first_page = bytes.start..=bytes.end.min(bytes.start + LOG_PAGE_BYTES);
-        self.flushes < flushes
-            && (first_page.contains(&self.end) || may_wrap && self.origin == bytes.start)
-    }
+/// Takes out the tail that a write continues. There can be hundreds, so the cheapest test comes first.
+fn take_tail(
+    tails: &mut VecDeque<Tail>,
+    bytes: &Range<u64>,
+    flushes: u64,
+    may_wrap: bool,
+) -> Option<Tail> {
+    let (start, first_page) = (bytes.start, LOG_PAGE_BYTES.min(bytes.end - bytes.start));
+    let leads_here = |it: &Tail| {
+        (it.end.wrapping_sub(start) <= first_page || may_wrap && it.origin == start)
+            && it.flushes < flushes
+    };
+    tails.remove(tails.iter().position(leads_here)?)
 }
 
 /// Both lists have the newest first.
@@ -68,6 +80,13 @@ impl Appends {
         self.log_lasts == LOG_LASTS
     }
 
+    /// Whether a write is far longer than some log's recent append.
+    pub fn dwarfs_a_log(&self, bytes: &Range<u64>) -> bool {
+        let mut logs =
+            self.logs.iter().take_while(|it| it.flushes + RECENT_FLUSHES >= self.flushes);
+        logs.any(|it| it.is_sure && it.bytes * FAR_LONGER <= bytes.end - bytes.start)
+    }
+
     pub fn note_flush(&mut self) {
         self.flushes += 1;
         self.vouched = (self.vouched + 2).min(MOST_VOUCHED);
@@ -77,23 +96,27 @@ impl Appends {
         self.vouched > 0
     }
 
+    /// Whether its writes have long been followed by flushes, so that no checkpoint is hiding a log.
+    fn only_commits(&self) -> bool {
+        self.vouched >= MOST_VOUCHED / 8
+    }
+
     /// Returns whether it is an append. A write with FUA brings its own flush.
     ///
     /// When a log moves to a new file, its first append there waits behind all that is `held_back`,
     /// and as many more writes arrive meanwhile. It must still be remembered after those.
     pub fn note_write(&mut self, bytes: &Range<u64>, fua: bool, held_back: usize) -> bool {
-        let flushes = self.flushes;
-        let take = |tails: &mut VecDeque<Tail>, may_wrap: bool| {
-            tails.remove(tails.iter().position(|it| it.leads_to(bytes, flushes, may_wrap))?)
-        };
-        let log = take(&mut self.logs, true);
+        let (flushes, held_back) = (self.flushes, if self.only_commits() { 0 } else { held_back });
+        let log = take_tail(&mut self.logs, bytes, flushes, true);
         self.log_lasts = if log.is_some() { LOG_LASTS } else { self.log_lasts.saturating_sub(1) };
-        let earlier = log.or_else(|| take(&mut self.others, false));
+        let earlier = log.or_else(|| take_tail(&mut self.others, bytes, flushes, false));
         let origin = earlier.map_or(bytes.start, |it| it.origin);
         let is_sure =
             earlier.is_some_and(|it| it.is_sure || bytes.end > origin + SURE_BEYOND_BYTES);
-        let (own, is_append) =
-            (Tail { origin, end: bytes.end, is_sure, flushes }, earlier.is_some());
+        let (own, is_append) = (
+            Tail { origin, end: bytes.end, bytes: bytes.end - bytes.start, is_sure, flushes },
+            earlier.is_some(),
+        );
         let (tails, most) = match is_append {
             true => (&mut self.logs, LOGS_REMEMBERED),
             false => (&mut self.others, WRITES_REMEMBERED + 2 * held_back),

@@ -7,14 +7,14 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Time, VolumeId};
+use holdfast_block::Time;
 use holdfast_wire::stream::FRESH_FOR;
 use smallvec::SmallVec;
 
 use super::stripes::Stripes;
 use crate::context::{Context, Rare};
 use crate::retention::{Mark, Retention};
-use crate::stream::{Arrival, Caller};
+use crate::stream::{Caller, Need};
 use crate::{Answer, Error};
 
 /// What a waiting flush is charged.
@@ -23,58 +23,37 @@ const FLUSH_BYTES: usize = 256;
 struct Flush {
     caller: Caller,
     needs: Mark,
-    arrival: Arrival,
+    arrived: Time,
+    word: Need,
     /// The positions of the streams that it needs fresh word on. If there are none, any one will do.
     stripes: SmallVec<[usize; 4]>,
 }
 
 impl Flush {
     /// An export has no groups, and nothing to save.
-    fn has_word(&self, streams: &Stripes) -> bool {
+    fn has_word(&self, cx: &Context, streams: &Stripes) -> bool {
         if self.stripes.is_empty() && !streams.is_empty() {
-            return streams.any_has_word_for(self.arrival);
+            return streams.any_has_word_for(cx, self.word);
         }
-        self.stripes.iter().all(|&stripe| streams[stripe].has_word_for(self.arrival))
+        self.stripes.iter().all(|&stripe| streams[stripe].has_word_for(self.word))
     }
-
-    fn borrow_word(&self, cx: &mut Context, streams: &mut Stripes) -> bool {
-        streams.is_empty() || streams.borrow_word(cx, self.arrival)
-    }
-}
-
-/// The volume's place among those that check for flushes which have nothing to save.
-enum Turn {
-    None,
-    Awaited,
-    /// It lasts until the flush of this number has been answered.
-    UsedFor(u64),
 }
 
 /// In order of arrival. A later flush needs all that an earlier one does, so only the first is
 /// ever looked at.
+#[derive(Default)]
 pub struct Flushes {
-    volume: VolumeId,
     queue: VecDeque<Flush>,
     /// Where the last commit turned. A clean flush that waits behind it does the same, so that they can share a check.
     last_stripe: usize,
     /// The number of the last flush that followed a write.
     last_commit: u64,
     last_answered_at: Time,
-    turn: Turn,
+    /// The stream that was last asked on behalf of a flush with nothing to save.
+    asked_idly: Option<usize>,
 }
 
 impl Flushes {
-    pub fn new(volume: VolumeId) -> Self {
-        Self {
-            volume,
-            queue: VecDeque::new(),
-            last_stripe: 0,
-            last_commit: 0,
-            last_answered_at: Time(0),
-            turn: Turn::None,
-        }
-    }
-
     pub fn push(
         &mut self,
         cx: &mut Context,
@@ -89,73 +68,64 @@ impl Flushes {
         );
         let is_relayed = matches!(caller, Caller::Visitor(_));
         let stripes = streams.take_written();
-        let within = match stripes.is_empty() && self.queue.is_empty() {
-            true => FRESH_FOR.min(cx.now - self.last_answered_at),
-            false => FRESH_FOR,
+        let as_of = match stripes.is_empty() && self.queue.is_empty() {
+            true => cx.now.earlier_by(FRESH_FOR).max(self.last_answered_at),
+            false => cx.now.earlier_by(FRESH_FOR),
         };
-        let arrival = Arrival { number: cx.next_number(), at: cx.now, within, is_relayed };
+        let word = Need { number: cx.next_number(), as_of, is_relayed };
         for &stripe in &stripes {
-            streams[stripe].seek_word(cx, arrival);
-            (self.last_stripe, self.last_commit) = (stripe, arrival.number);
+            streams[stripe].seek_word(cx, word);
+            (self.last_stripe, self.last_commit) = (stripe, word.number);
         }
-        let flush = Flush { caller, needs, arrival, stripes };
+        let flush = Flush { caller, needs, arrived: cx.now, word, stripes };
         // An earlier flush may have taken the writes that this one was sent for.
-        let may_commit = self.queue.front().is_some_and(|it| it.arrival.number <= self.last_commit);
-        if flush.stripes.is_empty() && !flush.borrow_word(cx, streams) && may_commit {
-            streams[self.last_stripe].seek_word(cx, arrival);
+        let may_commit = self.queue.front().is_some_and(|it| it.word.number <= self.last_commit);
+        if may_commit && flush.stripes.is_empty() && !flush.has_word(cx, streams) {
+            streams[self.last_stripe].seek_word(cx, word);
         }
         self.queue.push_back(flush);
     }
 
     pub fn answer_ready(&mut self, cx: &mut Context, retention: &Retention, streams: &mut Stripes) {
+        let mut idle = None;
         while let Some(flush) = self.queue.front()
             && retention.has_released(flush.needs)
         {
-            let vouched = streams.all_vouch_for(cx, flush.arrival.at);
+            let vouched = streams.all_vouch_for(cx, flush.arrived);
             if !vouched {
                 cx.rare.count(Rare::FlushDoubted);
+            }
+            if !flush.has_word(cx, streams) {
+                idle = flush.stripes.is_empty().then_some(flush.word);
                 break;
             }
-            if !flush.has_word(streams) {
+            if !vouched {
                 break;
             }
             flush.caller.answer(cx, Ok(Answer::Done));
             self.queue.pop_front();
             self.last_answered_at = cx.now;
         }
-        self.take_turns(cx, streams);
+        self.ask_any(cx, idle, streams);
     }
 
-    fn take_turns(&mut self, cx: &mut Context, streams: &mut Stripes) {
-        if let Turn::UsedFor(number) = self.turn
-            && self.queue.front().is_none_or(|it| it.arrival.number > number)
-        {
-            cx.idle_checks.give_back(self.volume);
-            self.turn = Turn::None;
+    /// One stream at a time seeks word for the first flush, if any will do. Another takes over if it is in trouble.
+    fn ask_any(&mut self, cx: &mut Context, need: Option<Need>, streams: &mut Stripes) {
+        let asked = self.asked_idly.filter(|&it| streams[it].seeks_word_idly());
+        let sound = asked.filter(|&it| streams[it].may_be_asked(cx));
+        self.asked_idly = need.map(|need| {
+            sound.or_else(|| streams.favourite(cx, need)).or(asked).unwrap_or(streams.len() - 1)
+        });
+        if let Some(stripe) = asked.filter(|&it| Some(it) != self.asked_idly) {
+            streams[stripe].seek_word_idly(cx, None);
         }
-        if matches!(self.turn, Turn::None) && self.needs_turn(streams) {
-            self.turn = Turn::Awaited;
-            if cx.idle_checks.try_take(cx.now, self.volume) {
-                self.use_turn(cx, streams);
-            }
+        if let Some(stripe) = self.asked_idly.filter(|&it| Some(it) != asked) {
+            streams[stripe].seek_word_idly(cx, need);
         }
-    }
-
-    fn needs_turn(&self, streams: &Stripes) -> bool {
-        self.queue.front().is_some_and(|it| it.stripes.is_empty() && !it.has_word(streams))
-    }
-
-    /// One check serves all the flushes that are waiting. A write's report may have served them meanwhile.
-    pub fn use_turn(&mut self, cx: &mut Context, streams: &mut Stripes) {
-        let Some(last) = self.queue.back().filter(|_| self.needs_turn(streams)) else {
-            self.turn = Turn::None;
-            return cx.idle_checks.give_back(self.volume);
-        };
-        self.turn = Turn::UsedFor(last.arrival.number);
-        streams.favourite().check(cx, last.arrival);
     }
 
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {
+        self.asked_idly = None;
         self.queue.drain(..).for_each(|flush| flush.caller.answer(cx, Err(error)));
     }
 

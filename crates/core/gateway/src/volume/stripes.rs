@@ -5,37 +5,31 @@
 //!
 //! Invariant: a summary is dropped before its stream can change, since no other way leads to one.
 
-use std::hash::BuildHasher;
 use std::ops::{Deref, Index, IndexMut};
 
 use holdfast_block::Time;
-use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::stream::{Arrival, Quiet, Stream};
+use crate::shared_word::Place;
+use crate::stream::{Need, Quiet, Stream, just_before};
 
 #[derive(Default)]
 pub struct Stripes {
     streams: Vec<Stream>,
-    summaries: Vec<Summary>,
-}
-
-#[derive(Clone, Copy)]
-struct Summary {
-    quiet: Option<Quiet>,
-    /// By its primary's shard when it was last quiet. See [`Stripes::favourite`].
-    rank: u64,
+    summaries: Vec<Option<Quiet>>,
+    /// All vouch for a flush that has come by then, whatever has happened to them since.
+    vouched_until: Option<Time>,
 }
 
 impl Stripes {
     pub fn get_mut(&mut self, stripe: usize) -> Option<&mut Stream> {
-        self.summaries.get_mut(stripe)?.quiet = None;
+        *self.summaries.get_mut(stripe)? = None;
         self.streams.get_mut(stripe)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Stream> {
-        self.summaries.iter_mut().for_each(|it| it.quiet = None);
+        self.summaries.fill(None);
         self.streams.iter_mut()
     }
 
@@ -45,55 +39,62 @@ impl Stripes {
 
     /// Those in which a guest has been told of a write since this was last called.
     pub fn take_written(&mut self) -> SmallVec<[usize; 4]> {
-        let stirred = (0..self.streams.len()).filter(|&it| self.summaries[it].quiet.is_none());
+        let stirred = (0..self.streams.len()).filter(|&it| self.summaries[it].is_none());
         stirred.filter(|&it| self.streams[it].take_written()).collect()
     }
 
-    /// Whether one has word for a flush, or can borrow it from the lane's other volumes.
-    pub fn borrow_word(&mut self, cx: &mut Context, flush: Arrival) -> bool {
-        (0..self.len()).any(|stripe| {
-            let may_have = self.summaries[stripe].quiet.is_none_or(|quiet| {
-                let word = cx.routes.group(quiet.group).word_in(quiet.epoch);
-                word.is_some_and(|as_of| flush.closely_follows(as_of))
-            });
-            may_have && self[stripe].borrow_word(cx, flush)
-        })
+    fn place(&self, stripe: usize) -> Option<Place> {
+        self.summaries[stripe].map(|it| it.place).or_else(|| self.streams[stripe].place())
     }
 
-    /// The one to check when any will do. A lane's volumes all prefer the same shards, whose word of their
-    /// followers then serves many checks. Other lanes prefer others.
-    pub fn favourite(&mut self) -> &mut Stream {
-        let first = (0..self.len()).min_by_key(|&stripe| self.summaries[stripe].rank);
-        &mut self[first.expect("an export needs no check")]
+    /// Whether any has word for a flush, or can borrow it from the lane's other streams.
+    pub fn any_has_word_for(&self, cx: &Context, need: Need) -> bool {
+        let has_its_own = |(stream, summary): (&Stream, &Option<Quiet>)| {
+            summary.map_or_else(|| stream.has_word_for(need), |quiet| quiet.heard.meets(need))
+        };
+        let can_borrow = |stripe| {
+            self.place(stripe).is_some_and(|place| cx.word.since(place, need.as_of).is_some())
+        };
+        (!need.is_relayed && (0..self.len()).rev().any(can_borrow))
+            || self.streams.iter().zip(&self.summaries).any(has_its_own)
     }
 
-    pub fn any_has_word_for(&self, flush: Arrival) -> bool {
-        self.streams.iter().zip(&self.summaries).any(|(stream, summary)| match summary.quiet {
-            Some(quiet) => quiet.heard.is_fresh_for(flush),
-            None => stream.has_word_for(flush),
-        })
+    /// The one to ask when any will do: one whose word is on its way, or else the last that is in no
+    /// trouble. That is where managers put what a hypervisor's volumes have in common.
+    pub fn favourite(&self, cx: &Context, need: Need) -> Option<usize> {
+        let is_sound = |&it: &usize| self.summaries[it].is_some() || self[it].may_be_asked(cx);
+        let is_coming = |&it: &usize| {
+            self.place(it).and_then(|it| cx.word.coming(cx.now, it, need.as_of, true)).is_some()
+        };
+        let mut sound = (0..self.len()).rev().filter(is_sound);
+        sound.clone().find(is_coming).or_else(|| sound.next())
     }
 
-    /// See [`Stream::vouches_for`].
+    /// See [`Stream::vouches_until`]. No new trouble holds up flushes sooner than a new write can be in
+    /// doubt, so the streams are asked only that often.
     pub fn all_vouch_for(&mut self, cx: &mut Context, asked_at: Time) -> bool {
-        self.streams.iter().zip(&mut self.summaries).all(|(stream, summary)| {
-            if summary.quiet.is_some_and(|it| asked_at <= it.vouches_until) {
-                return true;
-            }
-            summary.quiet = stream.quiet(cx);
-            if let Some(Quiet { shard, group, .. }) = summary.quiet {
-                summary.rank =
-                    FxBuildHasher.hash_one((cx.config.id, shard)) << 32 | u64::from(group.0);
-            }
-            stream.vouches_for(cx, asked_at)
-        })
+        if Some(asked_at) <= self.vouched_until {
+            return true;
+        }
+        let mut until = just_before(cx.now + cx.config.timing.doubt);
+        for (stream, summary) in self.streams.iter().zip(&mut self.summaries) {
+            let known = summary.map(|it| it.vouches_until).filter(|&it| asked_at <= it);
+            let own = known.or_else(|| {
+                *summary = stream.quiet(cx);
+                stream.vouches_until(cx, asked_at)
+            });
+            let Some(own) = own.filter(|&own| asked_at <= own) else { return false };
+            until = until.min(own);
+        }
+        self.vouched_until = Some(until);
+        true
     }
 }
 
 impl FromIterator<Stream> for Stripes {
     fn from_iter<I: IntoIterator<Item = Stream>>(streams: I) -> Self {
         let streams = Vec::from_iter(streams);
-        Self { summaries: vec![Summary { quiet: None, rank: u64::MAX }; streams.len()], streams }
+        Self { summaries: vec![None; streams.len()], streams, vouched_until: None }
     }
 }
 

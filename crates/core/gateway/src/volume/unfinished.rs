@@ -65,6 +65,10 @@ impl UnfinishedWrites {
         self.staged.insert(write.bytes.start, unfinished);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.staged.is_empty()
+    }
+
     fn overlapping(&self, bytes: &Range<u64>) -> impl Iterator<Item = &Unfinished> {
         let before_end = self.staged.range(..bytes.end).rev().map(|(_, it)| it);
         before_end.take_while(|it| it.bytes.end > bytes.start)

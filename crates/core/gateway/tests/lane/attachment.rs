@@ -16,8 +16,8 @@ fn a_volume_grows_under_its_client() {
     assert_eq!(rig.ask(write(beyond, 1)), Some(Err(Error::OutOfRange)));
     rig.change_grant(|grant| grant.volume.size_bytes *= 2);
     assert_eq!(rig.ask(write(beyond, 1)), DONE);
-    let events = [rig.lane.poll_event(), rig.lane.poll_event(), rig.lane.poll_event()];
-    assert!(matches!(events, [Some(Event::Attached(_)), Some(Event::Grown(_)), None]));
+    let events = [rig.lane.poll_event(), rig.lane.poll_event()];
+    assert!(matches!(events, [Some(Event::Grown(_)), None]));
 }
 
 #[test]
@@ -111,9 +111,15 @@ fn every_client_of_a_named_attachment_must_give_its_id_and_only_the_first_over_t
         (Hello::remote(rig.id()), None),
     ];
     for (id, (hello, verdict)) in (1..).zip(verdicts) {
-        assert_eq!(rig.lane.greet(ClientId(id), hello), verdict, "{hello:?}");
+        let given = rig.lane.greet(ClientId(id), hello).or_else(|| {
+            // A ticket is waited for only that long.
+            rig.pass(1000);
+            rig.verdict(ClientId(id))
+        });
+        assert_eq!(given, verdict, "{hello:?}");
     }
     rig.managers_up = true;
+    assert!(matches!(rig.obey(), Some(Move::Admit { .. })));
     rig.leave(ClientId(4));
     assert_eq!((rig.obey(), rig.verdict(ClientId(5))), (Some(Move::RemoteClient(true)), ADMITTED));
     rig.managers_up = false;
@@ -214,16 +220,15 @@ fn a_list_may_only_name_a_grant_if_the_lane_has_it() {
     assert_eq!(rig.ask(read(0)), filled(7));
 }
 
-fn idle_in_release_3() -> Rig {
+fn idle() -> Rig {
     let mut rig = Rig::unstarted(HERE, Limits::default());
-    rig.release = holdfast_format::Release::THREE;
     rig.settle();
     rig
 }
 
 #[test]
 fn a_new_client_is_recorded_before_it_is_greeted_and_a_redial_is_not() {
-    let mut rig = idle_in_release_3();
+    let mut rig = idle();
     assert_eq!(rig.lane.greet(CLIENT, Hello::local(VOLUME, GUEST)), None);
     let admit = Move::Admit { id: rig.id(), ticket: 1 };
     assert_eq!((rig.obey(), rig.verdict(CLIENT)), (Some(admit), ADMITTED));
@@ -237,7 +242,7 @@ fn a_new_client_is_recorded_before_it_is_greeted_and_a_redial_is_not() {
 
 #[test]
 fn a_client_that_came_without_the_managers_is_recorded_before_the_volume_is_given_up() {
-    let mut rig = idle_in_release_3();
+    let mut rig = idle();
     assert_eq!(rig.lane.greet(CLIENT, Hello::local(VOLUME, GUEST)), None);
     rig.pass(1000);
     assert_eq!((rig.verdict(CLIENT), rig.ask(write(0, 1))), (ADMITTED, DONE));
@@ -254,7 +259,7 @@ fn a_client_that_came_without_the_managers_is_recorded_before_the_volume_is_give
 #[test]
 #[should_panic(expected = "nothing would stop a late forced delete")]
 fn known_bug_a_client_that_comes_without_the_managers_saves_writes_unrecorded() {
-    let mut rig = idle_in_release_3();
+    let mut rig = idle();
     let record = |rig: &Rig| rig.grant.as_ref().unwrap().attachments.clone();
     let before = record(&rig);
     rig.managers_up = false;
@@ -266,7 +271,7 @@ fn known_bug_a_client_that_comes_without_the_managers_saves_writes_unrecorded() 
 
 #[test]
 fn a_lasting_id_is_refused_with_a_reason_beside_a_named_holder() {
-    let mut rig = idle_in_release_3();
+    let mut rig = idle();
     rig.change_grant(|it| it.attachments.holder.as_mut().unwrap().name = Some("vm".into()));
     let asked = Asked::Attachment(rig.id().lasting("db"));
     let hello = Hello { asked, ..Hello::local(VOLUME, GUEST) };

@@ -45,7 +45,7 @@ fn a_new_primary_is_found_within_milliseconds_and_without_a_manager() {
 #[test]
 fn an_idle_stream_leaves_a_silent_primary_before_any_flush_stalls() {
     let mut rig = Rig::new();
-    rig.groups[1].fail_over();
+    rig.groups[0].fail_over();
     for _ in 0..300 {
         rig.pass(10);
         assert_eq!(rig.ask(Request::Flush), DONE);
@@ -142,6 +142,7 @@ fn a_report_from_an_earlier_stream_is_ignored() {
     rig.settle();
     assert_eq!(rig.ask(write(0, 1)), DONE);
     let late = Progress {
+        stints: Default::default(),
         epoch,
         held: 1,
         durable: 1,
@@ -289,4 +290,41 @@ fn known_bug_a_gateway_whose_paths_all_lose_packets_is_not_named() {
         format!("{:?}", rig.lane.report())
     };
     assert!(report_after(20) != report_after(0), "the managers hear nothing of it");
+}
+
+#[test]
+fn a_stream_that_is_handed_over_sends_its_unsaved_writes_again_and_opens_nothing() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    let stream = rig.groups[0].stream;
+    rig.groups[0].hand_over(true);
+    rig.settle();
+    assert_eq!((rig.groups[0].stream, rig.groups[0].volatile.len()), (stream, 1));
+    rig.save();
+    assert_eq!((rig.ask(Request::Flush), rig.ask(read(0))), (DONE, filled(1)));
+}
+
+/// Nobody would close it, so it would vouch for its group through any outage.
+#[test]
+fn an_idle_stream_finds_out_that_the_heir_was_never_given_it() {
+    let mut rig = Rig::new();
+    rig.groups[0].hand_over(false);
+    rig.settle();
+    assert!(rig.groups[0].stream.is_some());
+}
+
+/// If the primary failed, only its present followers could say who had taken over.
+#[test]
+fn a_lane_asks_for_the_route_when_its_stream_opens_under_a_later_config() {
+    let messages_to_reopen_in = |config| {
+        let mut rig = Rig::new();
+        assert_eq!(rig.ask(read(0)), filled(0));
+        let (before, group) = (rig.messages, &mut rig.groups[0]);
+        group.cut_power();
+        (group.route.record.config, group.epoch.config) = (config, config);
+        rig.pass(2);
+        assert!(rig.groups[0].stream.is_some());
+        rig.messages - before
+    };
+    assert_eq!(messages_to_reopen_in(2), messages_to_reopen_in(1) + 1);
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 use holdfast_gateway::{ClientId, Limits, Origin, Request};
 use holdfast_map::{CacheMode, Endpoint};
 use holdfast_wire::Node;
+use holdfast_wire::control::VolumeState;
 
 use crate::rig::*;
 
-const JUST_TOO_OLD: Duration = Duration::from_nanos(2_000_001);
+pub const JUST_TOO_OLD: Duration = Duration::from_nanos(2_000_001);
 
 #[test]
 fn a_flush_waits_for_every_earlier_write_and_no_later_one() {
@@ -42,10 +43,10 @@ fn a_clean_flush_checks_one_group_and_needs_no_manager() {
         rig.pass(333);
         assert_eq!(rig.ask(Request::Flush), DONE);
     }
-    assert_eq!((rig.messages - messages, checks(&rig)), (100, [100, 0]));
+    assert_eq!((rig.messages - messages, checks(&rig)), (100, [0, 100]));
 }
 
-fn checks(rig: &Rig) -> [u64; 2] {
+pub fn checks(rig: &Rig) -> [u64; 2] {
     rig.groups.each_ref().map(|group| group.checks)
 }
 
@@ -81,8 +82,10 @@ fn a_report_is_fresh_for_2_ms_from_when_its_write_was_sent_in_either_order() {
 
 #[test]
 fn a_flush_needs_fresh_word_from_each_group_that_took_writes_or_else_from_one() {
-    // The blocks that are written and saved, and the group whose followers then go.
-    for (blocks, gone) in [(&[][..], 0), (&[0], 0), (&[FAR], 1), (&[0, FAR], 0), (&[0, FAR], 1)] {
+    // The blocks that are written and saved, and the groups whose followers then go.
+    let cases =
+        [(&[][..], 0..2), (&[0], 0..1), (&[FAR], 1..2), (&[0, FAR], 0..1), (&[0, FAR], 1..2)];
+    for (blocks, gone) in cases {
         for fua in [false, true] {
             let mut rig = Rig::new();
             assert_eq!(rig.ask(Request::Flush), DONE);
@@ -90,12 +93,12 @@ fn a_flush_needs_fresh_word_from_each_group_that_took_writes_or_else_from_one() 
                 rig.begin(Request::zero(block * BLOCK, 4096, fua));
             }
             rig.save();
-            rig.groups[gone].is_alone = true;
+            rig.groups[gone.clone()].iter_mut().for_each(|it| it.is_alone = true);
             rig.now = rig.now + JUST_TOO_OLD;
             let flush = rig.begin(Request::Flush);
             rig.pass(10_000);
             assert_eq!(rig.answer(flush), None);
-            rig.groups[gone].is_alone = false;
+            rig.groups.iter_mut().for_each(|it| it.is_alone = false);
             rig.pass(20_000);
             assert_eq!(rig.answer(flush), DONE);
         }
@@ -107,24 +110,24 @@ fn flushes_that_wait_together_share_a_check_that_was_sent_after_them_all() {
     for follows_a_write in [false, true] {
         let mut rig = Rig::new();
         if follows_a_write {
-            assert_eq!(rig.ask(write(0, 1)), DONE);
+            assert_eq!(rig.ask(write(FAR, 1)), DONE);
             rig.save();
             rig.pass(3);
         }
         let first = [(); 50].map(|()| rig.submit_as(CLIENT, Request::Flush));
         rig.collect();
-        rig.groups[0].step();
+        rig.groups[1].step();
         rig.now = rig.now + JUST_TOO_OLD;
         let later = [(); 50].map(|()| {
             rig.collect();
             rig.submit_as(CLIENT, Request::Flush)
         });
-        rig.groups[0].frozen = true;
+        rig.groups[1].frozen = true;
         assert_eq!(first.map(|flush| rig.answer(flush)), [DONE; 50]);
         assert!(later.iter().all(|&flush| rig.answer(flush).is_none()));
-        rig.groups[0].frozen = false;
+        rig.groups[1].frozen = false;
         assert_eq!(later.map(|flush| rig.answer(flush)), [DONE; 50]);
-        assert_eq!(checks(&rig), [2, 0]);
+        assert_eq!(checks(&rig), [0, 2]);
     }
 }
 
@@ -133,14 +136,14 @@ fn the_age_of_a_primarys_word_counts_against_the_same_2_ms() {
     let age = Duration::from_micros(1500);
     for (since, expected) in [(Duration::from_millis(2), 1), (JUST_TOO_OLD, 2)] {
         let mut rig = Rig::new();
-        rig.groups[0].word_age = age;
+        rig.groups[1].word_age = age;
         let first = rig.submit_as(CLIENT, Request::Flush);
         rig.collect();
         rig.now = rig.now + (since - age);
         let second = rig.submit_as(CLIENT, Request::Flush);
         assert_eq!(
             ([first, second].map(|it| rig.answer(it)), checks(&rig)),
-            ([DONE; 2], [expected, 0])
+            ([DONE; 2], [0, expected])
         );
     }
 }
@@ -152,7 +155,7 @@ fn a_flush_that_repeats_the_last_needs_word_from_after_its_answer() {
     rig.now = rig.now + Duration::from_micros(200);
     rig.save();
     assert_eq!((rig.ask(Request::Flush), checks(&rig)), (DONE, [0, 0]));
-    rig.groups[0].is_alone = true;
+    rig.groups.iter_mut().for_each(|it| it.is_alone = true);
     rig.now = rig.now + Duration::from_micros(200);
     let flush = rig.begin(Request::Flush);
     rig.pass(1000);
@@ -179,10 +182,10 @@ fn a_report_that_lay_in_a_socket_during_a_pause_is_not_fresh() {
 #[test]
 fn a_check_that_is_lost_with_its_primary_goes_to_the_next() {
     let mut rig = Rig::new();
-    rig.groups[0].frozen = true;
+    (rig.groups[0].is_alone, rig.groups[1].frozen) = (true, true);
     let flush = rig.begin(Request::Flush);
-    rig.groups[0].fail_over();
-    rig.groups[0].frozen = false;
+    rig.groups[1].fail_over();
+    rig.groups[1].frozen = false;
     rig.pass(50);
     assert_eq!(rig.answer(flush), DONE);
 }
@@ -248,28 +251,72 @@ fn a_flush_stalls_on_silence() {
     }
 }
 
+type Trouble = fn(&mut Rig);
+
+/// Of the first group, each with the milliseconds for which flushes go on without it.
+const TROUBLES: [(Trouble, u64); 4] = [
+    (|rig| rig.lane.handle_link_down(rig.now, Endpoint::Shard(rig.groups[0].shard())), 75),
+    (|rig| rig.groups[0].cut_power(), 75),
+    (|rig| _ = rig.begin(read(0)), 199),
+    (|rig| _ = rig.begin(write(0, 1)), 49),
+];
+
 #[test]
-fn a_flush_stalls_on_a_lost_link_an_ended_stream_or_an_unanswered_request() {
-    let troubles: [fn(&mut Rig); 3] = [
-        |rig| rig.lane.handle_link_down(rig.now, Endpoint::Shard(rig.groups[1].shard())),
-        |rig| rig.groups[1].cut_power(),
-        |rig| {
-            rig.begin(read(FAR));
-            rig.pass(50);
-        },
-    ];
-    for (trouble, earlier_flushes) in troubles.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+fn a_flush_stalls_on_a_lost_link_an_ended_stream_or_an_unanswered_request_unless_that_is_brief() {
+    for ((trouble, brief), earlier_flushes) in
+        TROUBLES.into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
         let mut rig = Rig::new();
         (0..earlier_flushes).for_each(|_| assert_eq!(rig.ask(Request::Flush), DONE));
-        rig.groups[1].frozen = true;
+        rig.groups[0].frozen = true;
         trouble(&mut rig);
-        rig.settle();
+        rig.pass(brief);
+        assert_eq!(rig.ask(write(FAR, 1)), DONE);
+        rig.groups[1].save();
+        assert_eq!((rig.ask(Request::Flush), rig.ask(Request::Flush)), (DONE, DONE));
+        rig.pass(1);
         let flush = rig.begin(Request::Flush);
-        assert_eq!(rig.answer(flush), None);
-        rig.groups[1].frozen = false;
-        rig.pass(20);
+        rig.pass(500);
+        assert_eq!(rig.answer(flush), None, "{brief}");
+        rig.groups[0].frozen = false;
+        rig.pass(600);
         assert_eq!(rig.answer(flush), DONE);
     }
+}
+
+#[test]
+fn a_group_that_is_changing_holds_up_flushes_of_a_volume_that_writes_to_it() {
+    for is_answered in [false, true] {
+        let mut rig = Rig::new();
+        rig.groups[0].frozen = !is_answered;
+        rig.begin(write(0, 1));
+        rig.groups[0].harden(1);
+        rig.groups[0].frozen = true;
+        rig.groups[0].cut_power();
+        rig.pass(3);
+        assert_eq!(rig.ask(Request::Flush), None);
+    }
+}
+
+#[test]
+fn a_change_adds_nothing_to_the_time_that_a_silent_group_is_believed() {
+    let mut rig = Rig::new();
+    rig.groups[0].frozen = true;
+    rig.pass(890);
+    rig.groups[0].cut_power();
+    assert_eq!(rig.ask(Request::Flush), DONE);
+    rig.pass(11);
+    assert_eq!(rig.ask(Request::Flush), None);
+}
+
+#[test]
+fn a_flush_does_not_wait_while_another_groups_lead_moves() {
+    let mut rig = Rig::new();
+    rig.groups[0].fail_over();
+    rig.groups[0].frozen = true;
+    rig.push_grants(rig.revision + 1, rig.grant.clone());
+    rig.pass(75);
+    assert_eq!((rig.ask(Request::Flush), rig.state()), (DONE, VolumeState::Waiting));
 }
 
 #[test]

@@ -142,13 +142,23 @@ impl Hosts {
 
     /// `None` is a client over TCP. It waits for longer than any obstacle may last.
     pub fn start(&mut self, host: usize, program: impl Into<Option<Program>>) -> Process {
+        let program = program.into();
+        self.start_by(host, program, program == Some(Program::IncomingQemu))
+    }
+
+    pub fn start_by_bare_name(&mut self, host: usize, program: Program) -> Process {
+        self.start_by(host, Some(program), false)
+    }
+
+    fn start_by(&mut self, host: usize, program: Option<Program>, full_name: bool) -> Process {
         self.offer(host, None);
         self.last_id += 1;
-        let hello = match program.into() {
+        let hello = match program {
             Some(program) => {
                 let guest = GuestId(self.last_id);
                 self.rigs[host].host.set_program(guest, program);
-                Hello { frontend: self.frontend, ..Hello::local(VOLUME, guest) }
+                let full = full_name.then(|| self.rigs[host].by_full_name(guest));
+                Hello { frontend: self.frontend, ..full.unwrap_or(Hello::local(VOLUME, guest)) }
             }
             None => Hello::remote(self.rigs[host].id()),
         };

@@ -8,8 +8,14 @@ use holdfast_wire::{Message, Node};
 
 use crate::rig::*;
 
-/// Forty other volumes flush, and their checks are lost. Returns how many those were.
+/// Forty other volumes flush, and their checks are lost. Returns how many those were. None waits for
+/// another's, as if they were all on different shards.
 fn crowd(rig: &mut Rig) -> usize {
+    rig.groups.iter_mut().for_each(|it| it.stints = Default::default());
+    crowd_on_the_same_shards(rig)
+}
+
+fn crowd_on_the_same_shards(rig: &mut Rig) -> usize {
     for number in 100..140 {
         let mut grant = rig.grant.clone().unwrap();
         grant.volume.id = VolumeId(number);
@@ -37,6 +43,11 @@ fn crowd(rig: &mut Rig) -> usize {
 }
 
 #[test]
+fn those_on_the_same_shards_share_one_check() {
+    assert_eq!(crowd_on_the_same_shards(&mut Rig::new()), 1);
+}
+
+#[test]
 fn few_check_at_once_and_those_that_get_no_answer_lose_their_turns() {
     let mut rig = Rig::new();
     assert_eq!(crowd(&mut rig), 16);
@@ -52,9 +63,8 @@ fn a_write_ends_the_wait_of_an_earlier_flush() {
     let mut rig = Rig::new();
     crowd(&mut rig);
     let flush = rig.begin(Request::Flush);
-    assert_eq!(rig.ask(write(FAR, 1)), DONE);
     assert_eq!(rig.answer(flush), None);
-    rig.save();
+    assert_eq!(rig.ask(write(FAR, 1)), DONE);
     assert_eq!(rig.answer(flush), DONE);
 }
 

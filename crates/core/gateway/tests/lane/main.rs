@@ -23,6 +23,7 @@ mod repeats;
 mod restarts;
 mod retaining;
 mod rig;
+mod shared_word;
 mod sharing;
 mod slow_servers;
 mod stopped;

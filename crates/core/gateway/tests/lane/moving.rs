@@ -59,7 +59,7 @@ fn offered() -> Rig {
 fn destination() -> Rig {
     let mut rig = offered();
     rig.host.set_program(GUEST, Program::IncomingQemu);
-    assert_eq!(rig.greet(CLIENT, Hello::local(VOLUME, GUEST)), None);
+    assert_eq!(rig.greet(CLIENT, rig.by_full_name(GUEST)), None);
     they(&mut rig, HEAR);
     assert_eq!(rig.verdict(CLIENT), ADMITTED);
     rig
@@ -341,7 +341,7 @@ fn a_holder_answers_only_the_successor_that_it_has_heard_of_and_only_until_it_is
 fn a_destination_is_not_greeted_until_the_holder_has_heard_of_it() {
     let mut rig = offered();
     rig.host.set_program(GUEST, Program::IncomingQemu);
-    assert_eq!(rig.lane.greet(CLIENT, Hello::local(VOLUME, GUEST)), None);
+    assert_eq!(rig.lane.greet(CLIENT, rig.by_full_name(GUEST)), None);
     assert_eq!(rig.obey(), Some(Move::Open { migrates: true }));
     rig.pass(60_000);
     assert_eq!((rig.verdict(CLIENT), step(&rig)), (None, None));
@@ -355,7 +355,7 @@ fn a_successor_admits_only_the_client_for_which_it_was_opened() {
     let mut rig = destination();
     rig.host.set_program(NEWCOMER, Program::IncomingQemu);
     rig.leave(CLIENT);
-    assert_eq!(rig.lane.greet(SECOND, Hello::local(VOLUME, NEWCOMER)), None);
+    assert_eq!(rig.lane.greet(SECOND, rig.by_full_name(NEWCOMER)), None);
     assert_eq!(rig.obey(), Some(Move::Withdraw));
     assert_eq!(rig.obey(), Some(Move::Open { migrates: true }));
     they(&mut rig, HEAR);
@@ -407,7 +407,8 @@ fn a_new_client_of_the_holder_comes_before_another_hosts() {
     open_elsewhere(&mut rig, false);
     assert_eq!(rig.obey(), Some(Move::Yield));
     assert_eq!(rig.lane.greet(SECOND, Hello::local(VOLUME, NEWCOMER)), None);
-    assert_eq!((rig.obey(), rig.verdict(SECOND)), (Some(Move::Keep), ADMITTED));
+    assert_eq!((rig.obey(), rig.verdict(SECOND)), (Some(Move::Keep), None));
+    assert!(matches!((rig.obey(), rig.verdict(SECOND)), (Some(Move::Admit { .. }), ADMITTED)));
 }
 
 /// The clock is read before the sockets are, so after a pause this flush would seem to follow the write closely.

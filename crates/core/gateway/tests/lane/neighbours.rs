@@ -188,6 +188,23 @@ fn a_log_passes_its_own_volumes_checkpoint() {
 }
 
 #[test]
+fn a_log_passes_a_file_that_its_own_guest_copies() {
+    for (blocks, depth) in [(256, 8), (256, 1), (64, 8), (16, 16)] {
+        let [in_order, scattered] = [Op::Copy, Op::Write].map(|op| {
+            let mut town = Town::new(1, QUICK);
+            town.add(1, 0..1, Job { op: Op::Append, depth: 1, ..commits(500) });
+            town.run(600);
+            town.add_beside(Job { op, blocks, depth, ..LOAD });
+            town.run(100);
+            let got = town.run(1000);
+            (p99(&got[..1]), got[1].share)
+        });
+        println!("{blocks} x {depth}: {in_order:?} in order, and {scattered:?} scattered");
+        assert!(in_order.0 < scattered.0 * 2 && in_order.1 > 0.5, "{blocks} x {depth}");
+    }
+}
+
+#[test]
 fn a_busy_database_waits_for_no_scan() {
     let (mut town, _) = town(1, QUICK);
     town.add(24, 0..1, LOAD);

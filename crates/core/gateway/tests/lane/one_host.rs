@@ -132,10 +132,8 @@ fn a_detach_waits_for_a_vhost_user_source_that_has_been_shut_out() {
 #[test]
 fn a_holder_admits_no_guest_that_arrives_by_a_bare_name() {
     let mut hosts = Hosts::new(Frontend::VhostUser);
-    hosts.rigs[A].release = holdfast_format::Release::THREE;
-    hosts.restart_gateway(A);
     hosts.run(A, BootedQemu);
-    let restored = hosts.start(A, IncomingQemu);
+    let restored = hosts.start_by_bare_name(A, IncomingQemu);
     assert_eq!(restored.verdict, refused(Refusal::ArrivesByName));
     let asked = Asked::Attachment(hosts.rigs[A].id().lasting("db"));
     assert_eq!(hosts.dial(A, Hello { asked, ..restored.hello }).verdict, ADMITTED);
@@ -145,10 +143,11 @@ fn a_holder_admits_no_guest_that_arrives_by_a_bare_name() {
 #[test]
 fn an_offer_admits_a_guest_by_a_bare_name_only_if_it_says_where_that_is_from() {
     over_both_frontends(|mut hosts| {
-        hosts.rigs[B].release = holdfast_format::Release::THREE;
-        hosts.restart_gateway(B);
         hosts.run(A, BootedQemu);
-        assert_eq!(hosts.start(B, IncomingQemu).verdict, refused(Refusal::ArrivesByName));
+        assert_eq!(
+            hosts.start_by_bare_name(B, IncomingQemu).verdict,
+            refused(Refusal::ArrivesByName)
+        );
         hosts.offer(B, hosts.record().holder_id());
         let destination = hosts.run(B, IncomingQemu);
         hosts.assert_writes(destination);

@@ -50,6 +50,7 @@ pub struct Primary {
     pub checks: u64,
     /// Of the word with which it answers them.
     pub word_age: Duration,
+    pub stints: Stints,
     /// Its followers have gone, and it has yet to notice.
     pub is_alone: bool,
 }
@@ -73,6 +74,7 @@ fn no_progress(epoch: Epoch) -> Progress {
         drive_wait: None,
         saved: SavedReceipt::NONE,
         rivals: 0,
+        stints: Default::default(),
     }
 }
 
@@ -119,6 +121,9 @@ impl Primary {
             reads: 0,
             checks: 0,
             word_age: Duration::ZERO,
+            stints: Stints::of(
+                [0, 1, 2].map(|it| Some(holdfast_wire::peer::Stint(drives[it].0 + 1))),
+            ),
             is_alone: false,
         }
     }
@@ -165,7 +170,8 @@ impl Primary {
             Request::Check { epoch, id, within } => {
                 self.checks += 1;
                 if !self.is_alone {
-                    self.reply(Reply::Checked { epoch, id, age: self.word_age.min(within) });
+                    let (age, stints) = (self.word_age.min(within), self.stints.into());
+                    self.reply(Reply::Checked { epoch, id, age, stints });
                 }
             }
             Request::Locate { .. } => unreachable!("the rig answers these"),
@@ -307,7 +313,8 @@ impl Primary {
     }
 
     pub fn report(&mut self) {
-        self.reply(Reply::Progress(Progress { rivals: self.crowded.into(), ..self.progress }));
+        let (rivals, stints) = (self.crowded.into(), self.stints.into());
+        self.reply(Reply::Progress(Progress { rivals, stints, ..self.progress }));
     }
 
     /// Makes the oldest `count` writes durable, and tells nobody.
@@ -351,5 +358,16 @@ impl Primary {
         self.route.record.primary.0 += 1;
         self.route.record.config += 1;
         self.epoch = Epoch { config: self.route.record.config, round: 1 };
+    }
+
+    /// The next copy takes the lead, and has forgotten what was not saved.
+    pub fn hand_over(&mut self, passes_the_stream: bool) {
+        let (from, stream) = (self.epoch, self.stream.expect("one is open"));
+        self.fail_over();
+        self.epoch = Epoch::handed_over(self.route.record.config);
+        (self.stream, self.progress) =
+            (passes_the_stream.then_some(stream), no_progress(self.epoch));
+        let reply = Reply::HandedOver { from, route: Box::new(self.route.clone()) };
+        self.outbox.push_back(ToLane { stream, reply });
     }
 }

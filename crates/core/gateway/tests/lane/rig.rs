@@ -165,7 +165,7 @@ impl Rig {
             gateway,
             revision: 10,
             tenure: Tenure::default(),
-            release: Default::default(),
+            release: holdfast_format::Release::PREVIOUS,
             managers_up: true,
             messages: 0,
             reports: 0,
@@ -203,6 +203,11 @@ impl Rig {
             verdict = self.verdict(client);
         }
         verdict
+    }
+
+    /// As a QEMU is started that is to be given a guest.
+    pub fn by_full_name(&self, guest: GuestId) -> Hello {
+        Hello { asked: Asked::Attachment(self.id().lasting("db")), ..Hello::local(VOLUME, guest) }
     }
 
     /// It drops the events before it.
@@ -248,9 +253,18 @@ impl Rig {
 
     /// Makes the move that the lane asks for, if any.
     pub fn obey(&mut self) -> Option<Move> {
-        let (report, gateway) = (self.lane.report().volumes.pop()?, self.gateway);
+        let mut reports = self.lane.report().volumes.into_iter();
+        let (report, gateway) = (reports.find(|it| it.step.is_some())?, self.gateway);
         let step = report.step?;
-        self.order(|it| it.after(gateway, report.serial, step));
+        let after = |it: &Attachments| it.after(gateway, report.serial, step);
+        match self.neighbours.iter_mut().find(|it| it.volume.id == report.volume) {
+            Some(grant) => {
+                grant.attachments = after(&grant.attachments).expect("the move changes nothing");
+                self.revision += 1;
+                self.push_grants(self.revision, self.grant.clone());
+            }
+            None => self.order(after),
+        }
         Some(step)
     }
 

@@ -4,8 +4,9 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use holdfast_block::LayerId;
-use holdfast_gateway::{Answer, Fairness, Limits, Request};
+use holdfast_gateway::{Answer, ClientId, Fairness, Limits, Request};
 use holdfast_map::RateLimits;
+use holdfast_wire::Node;
 
 use crate::rig::*;
 
@@ -238,4 +239,26 @@ fn beside_commits_a_floods_memory_is_given_back_a_little_at_a_time() {
         assert!(before - rig.host.used_bytes() <= 2 << 20);
     }
     assert!(rig.host.used_bytes() < swollen);
+}
+
+#[test]
+fn a_volume_has_a_share_of_each_turn_however_many_connections_it_has() {
+    let mut rig = Rig::new();
+    rig.open(ClientId(2), VOLUME, holdfast_gateway::Origin::Local(GUEST));
+    rig.add_neighbour(100);
+    rig.revision += 1;
+    rig.push_grants(rig.revision, rig.grant.clone());
+    let guest = holdfast_gateway::Origin::Local(holdfast_gateway::GuestId(100));
+    rig.open(ClientId(100), holdfast_block::VolumeId(100), guest);
+    let taken = |rig: &mut Rig| {
+        rig.lane.advance(rig.now);
+        let clients = [CLIENT, ClientId(2)].into_iter().cycle();
+        clients
+            .take_while(|&it| rig.lane.has_room(it) && rig.submit_as(it, Request::Flush) > 0)
+            .count()
+    };
+    assert_eq!([taken(&mut rig), taken(&mut rig)], [256, 256]);
+    rig.submit_as(ClientId(100), read(0));
+    assert_eq!([taken(&mut rig), taken(&mut rig)], [16, 16]);
+    assert!(rig.lane.has_room(ClientId(100)));
 }

@@ -34,6 +34,8 @@ pub struct Physics {
 pub enum Op {
     Read,
     Write,
+    /// The same, in order.
+    Copy,
     /// A write and then a flush: to scattered places, or in order.
     Commit,
     Append,
@@ -246,7 +248,8 @@ impl Town {
                 *tail = place + due.len() as u64;
                 place
             } else {
-                *begun * if job.op == Op::Append { 1 } else { 7 } % (SPAN_BLOCKS / job.blocks)
+                *begun * if matches!(job.op, Op::Append | Op::Copy) { 1 } else { 7 }
+                    % (SPAN_BLOCKS / job.blocks)
             };
             let offset = (index as u64 % 4 * SPAN_BLOCKS + place * job.blocks) * BLOCK;
             let data = Bytes::from_static(&ZEROS[..(job.blocks * BLOCK) as usize * due.len()]);
@@ -255,7 +258,7 @@ impl Town {
                 _ => Request::Write { offset, data, fua: false },
             };
             let tag = (index as u64) << 32 | *begun;
-            open.insert(tag, (due, !matches!(job.op, Op::Read | Op::Write)));
+            open.insert(tag, (due, !matches!(job.op, Op::Read | Op::Write | Op::Copy)));
             self.rigs[job.lane].lane.submit(self.now, ClientId(job.volume), tag, request);
         }
     }
@@ -320,7 +323,10 @@ impl Town {
         match request {
             stream::Request::Open { .. } => vec![(self.queue(0), Reply::Opened { epoch })],
             stream::Request::Check { id, .. } => {
-                vec![(self.queue(0), Reply::Checked { epoch, id, age: Duration::ZERO })]
+                vec![(
+                    self.queue(0),
+                    Reply::Checked { epoch, id, age: Duration::ZERO, stints: Default::default() },
+                )]
             }
             stream::Request::Write(write) => {
                 self.rivals.note_request(self.now, sender, volume, write.heavy);
@@ -328,6 +334,7 @@ impl Town {
                 let saved = SavedReceipt::NONE;
                 let report = |durable| {
                     Reply::Progress(Progress {
+                        stints: Default::default(),
                         epoch,
                         held,
                         durable,

@@ -1,7 +1,7 @@
 //! Writes that begin or end inside a block, which the primary merges with what it holds.
 
 use holdfast_block::Content;
-use holdfast_gateway::{Answer, Error, Request};
+use holdfast_gateway::{Answer, ClientId, Error, Origin, Request};
 use holdfast_wire::stream::WINDOW_BLOCKS;
 
 use crate::rig::*;
@@ -132,4 +132,60 @@ fn small_writes_that_fill_their_window_do_not_starve_it() {
         rig.settle();
     }
     assert_eq!(rig.answer(tag), DONE);
+}
+
+/// Writes of so many bytes, one after another from the second sector on. Each is filled with its number.
+fn begin_in_order(rig: &mut Rig, bytes: usize, count: u8) -> Vec<u64> {
+    let write = |number: u8| {
+        let (offset, data) = (512 + bytes as u64 * u64::from(number), vec![10 + number; bytes]);
+        rig.submit_as(CLIENT, Request::Write { offset, data: data.into(), fua: false })
+    };
+    (0..count).map(write).collect()
+}
+
+#[test]
+fn those_that_continue_each_other_go_together() {
+    for (bytes, count, messages) in [(4096, 16, 2), (512, 16, 5), (512, 7, 2), (65536, 7, 3)] {
+        let mut rig = filled_rig();
+        let mut expected = [1, 2, 3].map(|byte| vec![byte; 4096]).concat();
+        expected.resize(1 << 20, 0);
+        (0..count).for_each(|it| expected[512 + bytes * usize::from(it)..][..bytes].fill(10 + it));
+        let before = rig.messages;
+        for tag in begin_in_order(&mut rig, bytes, count) {
+            assert_eq!(rig.answer(tag), DONE);
+        }
+        assert_eq!(rig.messages - before, messages, "{bytes}");
+        rig.groups[0].cut_power();
+        rig.restart();
+        let found = rig.ask(Request::Read { offset: 0, length: 1 << 20 });
+        assert!(found == Some(Ok(Answer::Data(expected.into()))), "{bytes}");
+    }
+}
+
+#[test]
+fn none_joins_another_past_a_read_of_its_bytes() {
+    let mut rig = filled_rig();
+    rig.open(ClientId(2), VOLUME, Origin::Local(GUEST));
+    let mut tags = begin_in_order(&mut rig, 4096, 2);
+    tags.push(rig.submit_as(CLIENT, Request::Read { offset: 3 * BLOCK - 512, length: 512 }));
+    let data = vec![12; 4096].into();
+    tags.push(rig.submit_as(ClientId(2), Request::Write { offset: 512 + 8192, data, fua: false }));
+    assert_eq!(rig.answer(tags[2]), Some(Ok(Answer::Data(vec![3; 512].into()))));
+    assert_eq!(rig.answer(tags[3]), DONE);
+}
+
+#[test]
+fn of_those_that_go_together_a_lost_block_fails_one_and_a_full_drive_all() {
+    let mut rig = filled_rig();
+    rig.groups[0].durable.insert(4, Content::Lost);
+    let answers: Vec<_> =
+        begin_in_order(&mut rig, 4096, 4).iter().map(|&it| rig.answer(it)).collect();
+    assert_eq!(answers, [DONE, DONE, DONE, Some(Err(Error::Damaged))]);
+
+    let mut rig = filled_rig();
+    rig.groups[0].full = true;
+    for tag in begin_in_order(&mut rig, 4096, 4) {
+        assert_eq!(rig.answer(tag), Some(Err(Error::NoSpace)));
+    }
+    assert_eq!((rig.ask(read(1)), rig.lane.is_drained()), (filled(2), true));
 }

@@ -13,6 +13,7 @@ mod losses;
 mod map_rebuild;
 mod peers;
 mod places;
+mod pools;
 mod projects;
 mod schedules;
 mod slow_commits;
@@ -41,9 +42,10 @@ pub use map_rebuild::{
 };
 pub use peers::{EtcdDatabase, Peer, PeerCondition, PeerState, PeerStatus};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
+pub use pools::{DEFAULT_POOL, NewPool, PoolInfo, PoolRequest, PoolSettings};
 pub use projects::{
     Charge, DEFAULT_PROJECT, Labels, NewProject, NewQuota, ProjectInfo, ProjectRequest,
-    ProjectSettings, Quota,
+    ProjectSettings, Quota, TierUse,
 };
 pub use schedules::{PerSchedule, Schedule, Schedules};
 pub use slow_commits::SlowCommitInfo;
@@ -74,6 +76,7 @@ pub struct Caller {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
+    Pool(PoolRequest),
     Project(ProjectRequest),
     Trash(TrashRequest),
     Job(JobRequest),
@@ -318,6 +321,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// The one change that a cluster without groups takes, since all its drives may be waiting for it.
+    pub(crate) fn founds_a_pool(&self) -> bool {
+        matches!(self, Self::Pool(PoolRequest::Create(_)))
+    }
+
     /// The name of the volume that it creates or changes, if any.
     pub(crate) fn volume_changed(&self) -> Option<&str> {
         match self {
@@ -361,6 +369,13 @@ pub struct NewVolume {
     pub limits: RateLimits,
     /// If it is left out, the credential's own, or else `default`.
     pub project: Option<String>,
+    /// Only an administrator may name one. With neither this nor a tier, it is `default`. If that is
+    /// not in use, and all the others have one tier, it is one of those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
+    /// It gets one of the pools that have this tier.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tier: Option<String>,
     #[serde(default)]
     pub labels: Labels,
     /// A protected volume can be neither deleted nor rolled back.
@@ -368,6 +383,10 @@ pub struct NewVolume {
     pub protected: bool,
     /// What its guest sees, in up to 20 characters. If it is left out, the start of its name.
     pub serial: Option<String>,
+    /// The name of the gateway that is expected to attach it. Volumes that name the same one are placed so that
+    /// their empty flushes share messages. It is only advice, and is not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hypervisor: Option<String>,
     /// Random. A repeat with the same token succeeds instead of finding the name taken. With other
     /// arguments it is refused.
     pub token: Option<u64>,
@@ -380,6 +399,8 @@ pub struct NewVolume {
 pub enum Response {
     Volume(VolumeInfo),
     Volumes(Vec<VolumeInfo>),
+    Pool(PoolInfo),
+    Pools(Vec<PoolInfo>),
     Project(ProjectInfo),
     Projects(Vec<ProjectInfo>),
     Trash(Vec<TrashInfo>),
@@ -420,6 +441,10 @@ pub struct VolumeInfo {
     pub id: VolumeId,
     pub name: String,
     pub project: String,
+    #[serde(default = "pools::default_pool")]
+    pub pool: String,
+    #[serde(default = "pools::default_pool")]
+    pub tier: String,
     pub labels: Labels,
     /// In seconds since 1970. `null` for a volume that release 1 made.
     pub created_at: Option<u64>,

@@ -87,6 +87,9 @@ pub struct NewProject {
     pub name: String,
     #[serde(default)]
     pub quota: Quota,
+    /// The most that the sizes of its volumes in each of these tiers may add up to. Other tiers have no such limit.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tier_quotas: BTreeMap<String, u64>,
     /// How long its trash is kept. A day if it is left out, and with 0 every delete purges.
     pub trash_seconds: Option<u64>,
     /// Random. A repeat with the same token succeeds instead of finding the name taken.
@@ -94,11 +97,14 @@ pub struct NewProject {
 }
 
 /// What is left out stays as it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProjectSettings {
     /// It may be less than the project has. That takes nothing away, and only refuses more.
     pub quota: NewQuota,
+    /// Likewise, in bytes. `null` lifts one, and those that are not named stay.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub tier_quotas: BTreeMap<String, Option<u64>>,
     /// For what is deleted from now on.
     pub trash_seconds: Option<u64>,
 }
@@ -136,5 +142,17 @@ pub struct ProjectInfo {
     pub used_bytes: Option<u64>,
     /// What the cluster could still take, from all projects together.
     pub room_bytes: u64,
+    /// Each that takes volumes, or for which it has a quota.
+    #[serde(default)]
+    pub tiers: BTreeMap<String, TierUse>,
     pub trash_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct TierUse {
+    /// The sum of the sizes of the project's volumes in it.
+    pub charged_bytes: u64,
+    pub quota_bytes: Option<u64>,
+    /// What its pools could still take, from all projects together.
+    pub room_bytes: u64,
 }

@@ -47,6 +47,12 @@ pub struct NewClone {
     pub cache: Option<CacheMode>,
     /// If it is left out, that of the snapshot's volume.
     pub project: Option<String>,
+    /// Only an administrator may name one. With neither this nor a tier, it is that of the snapshot's volume.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
+    /// It stays in the pool of the snapshot's volume if that has this tier.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tier: Option<String>,
     #[serde(default)]
     pub labels: Labels,
     /// A protected volume can be neither deleted nor rolled back.
@@ -54,6 +60,10 @@ pub struct NewClone {
     pub protected: bool,
     /// What its guest sees, in up to 20 characters. If it is left out, the start of its name.
     pub serial: Option<String>,
+    /// The name of the gateway that is expected to attach it. Volumes that name the same one are placed so that
+    /// their empty flushes share messages. It is only advice, and is not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hypervisor: Option<String>,
     /// Random. A repeat with the same token succeeds instead of finding the name taken. With other
     /// arguments it is refused.
     pub token: Option<u64>,

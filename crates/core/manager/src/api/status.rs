@@ -10,7 +10,9 @@ use holdfast_wire::control::DriveCounters;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Affected, DrainStatus, Duty, LimpStatus, MaintenanceStatus, PeerStatus, VolumeUse};
+use super::{
+    Affected, DrainStatus, Duty, LimpStatus, MaintenanceStatus, PeerStatus, PoolInfo, VolumeUse,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
@@ -65,6 +67,9 @@ pub struct Status {
     pub provisioned_bytes: u64,
     /// What guests can still write before the drives are 85% full.
     pub room_bytes: u64,
+    /// Their room adds up to that.
+    #[serde(default)]
+    pub pools: Vec<PoolInfo>,
     /// When that will be, if volumes go on growing as in the last 10 to 20 minutes.
     pub full_in_seconds: Option<u64>,
     /// The few that have grown most in that time, the fastest first.
@@ -181,6 +186,9 @@ pub struct DriveStatus {
     pub rack: String,
     pub server: String,
     pub slot: String,
+    /// Absent until the drive has enrolled.
+    #[serde(default)]
+    pub pool: Option<String>,
     pub condition: DriveCondition,
     pub duty: Duty,
     pub capacity_bytes: u64,
@@ -196,6 +204,9 @@ pub struct DriveStatus {
     pub in_use: bool,
     pub scrubbed_round: u64,
     pub counters: DriveCounters,
+    /// Absent while its server does not report it.
+    #[serde(default)]
+    pub tears: Option<holdfast_wire::control::Tears>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -43,7 +43,8 @@ struct Scene {
 impl Scene {
     fn of(view: View, reaches_etcd: bool, rebuild: Option<Rebuild>) -> Self {
         let bays = || view.reports().flat_map(|(_, report)| &report.drives);
-        let copies = bays().flat_map(|bay| &bay.copies);
+        let with_stalls = view.fleet.with_stalls.iter().filter_map(|&drive| view.bay(drive));
+        let copies = with_stalls.flat_map(|bay| &bay.copies);
         let stalled = copies.filter(|copy| matches!(copy.state, CopyState::Stalled(_)));
         let gateways = view.map.gateways.iter().map(|(&gateway, record)| {
             let mut lanes = (0..record.info.lanes).map(|index| LaneId { gateway, index });

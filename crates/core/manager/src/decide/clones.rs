@@ -13,7 +13,7 @@ use crate::Config;
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
 use crate::etcd::Revision;
 use crate::fleet::View;
-use crate::mirror::{Edit, Leftovers, Mirror, Record, VolumeRecord};
+use crate::mirror::{Edit, Leftovers, Mirror, PoolRecord, Record, VolumeRecord};
 
 /// Each costs a round trip in a read that falls through, and an operation in one swap.
 const MOST_PARENTS: usize = 5;
@@ -27,7 +27,8 @@ pub fn create<'a>(
 ) -> Result<Step<&'a VolumeRecord>, Error> {
     let (map, token) = (
         view.map,
-        Token::new(token, &(of.to_string(), new.cache, &new.labels, new.protected, &new.serial)),
+        Token::new(token, &(of.to_string(), new.cache, &new.labels, new.protected, &new.serial))
+            .and_if(new.pool.is_some() || new.tier.is_some(), &(&new.pool, &new.tier)),
     );
     // A repeat may come after the parent has gone.
     let kin = map.volume_named(&new.name).or(map.volume_named(&of.volume));
@@ -52,6 +53,8 @@ pub fn create<'a>(
     }
     let (name, size_bytes) = (new.name.clone(), snapshot.size_bytes);
     let (cache, limits) = (new.cache.unwrap_or(parent.spec.cache), parent.spec.limits);
+    let is_wanted = |it: &PoolRecord| new.tier.as_ref().is_none_or(|tier| *tier == it.tier);
+    let at_home = map.pool(map.pool_of(parent)).filter(is_wanted);
     let (labels, protected) = (new.labels.clone(), new.protected);
     let mut clone = volumes::Creation::new(view, 1, config, entropy).blank(
         &NewVolume {
@@ -60,9 +63,12 @@ pub fn create<'a>(
             cache,
             limits,
             project,
+            pool: new.pool.clone().or(at_home.map(|it| it.name)),
+            tier: new.tier.clone(),
             labels,
             protected,
             serial: new.serial.clone(),
+            hypervisor: new.hypervisor.clone(),
             token: None,
         },
         token,

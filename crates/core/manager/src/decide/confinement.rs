@@ -86,6 +86,14 @@ fn target(request: &mut Request) -> Result<(Target<'_>, Option<&mut Option<Strin
 pub fn admit(project_id: &str, request: &mut Request) -> Result<(), Error> {
     let own = name_in(project_id);
     check_new_name(own, request)?;
+    if matches!(
+        request,
+        Request::Create(NewVolume { pool: Some(_), .. })
+            | Request::Clone { clone: NewClone { pool: Some(_), .. }, .. }
+    ) {
+        let why = "a project's credential may not name a pool; name a tier instead";
+        return Err(ErrorKind::Forbidden.because(why));
+    }
     let named = target(request)?.1.map(|field| field.get_or_insert_with(|| own.to_owned()));
     named.filter(|it| *it != own).map_or(Ok(()), |other| Err(projects::no_such(other)))
 }

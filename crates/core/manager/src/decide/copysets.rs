@@ -13,7 +13,7 @@ use holdfast_map::{GroupRecord, Relocation, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::fleet::View;
-use crate::mirror::{Mirror, shuffle};
+use crate::mirror::{DriveRecord, shuffle};
 use crate::{COPIES, Config};
 
 /// How many groups a copyset may take beyond the usual number. A lost drive's groups are rebuilt from
@@ -65,9 +65,9 @@ impl Copyset {
     }
 }
 
-/// Whether the cluster is large enough for its copysets to be limited.
-pub fn are_limited(map: &Mirror, config: &Config) -> bool {
-    map.drives.len() * config.groups_per_drive > config.copysets * COPIES
+/// Whether the pool is large enough for its copysets to be limited.
+pub fn are_limited(view: View, config: &Config) -> bool {
+    view.drive_count() * config.groups_per_drive > config.copysets * COPIES
 }
 
 /// Every copyset in use. It is built for one batch of choices, and counts each towards the next.
@@ -91,14 +91,14 @@ impl Copysets {
     /// For a cluster that has, or is about to have, so many `groups`. `None` in a small cluster.
     pub fn limited(view: View, config: &Config, groups: usize) -> Option<Self> {
         let map = view.map;
-        if !are_limited(map, config) {
+        if !are_limited(view, config) {
             return None;
         }
-        let in_use = |&&drive: &&DriveId| {
+        let in_use = |&(drive, _): &(DriveId, _)| {
             map.load(drive) > 0 || (view.is_up(drive) && !map.is_leaving(drive))
         };
-        let with_server = |&drive: &DriveId| (drive, map.drives[&drive].shard.server);
-        let servers: FxHashMap<_, _> = map.drives.keys().filter(in_use).map(with_server).collect();
+        let with_server = |(drive, it): (_, &DriveRecord)| (drive, it.shard.server);
+        let servers: FxHashMap<_, _> = view.drives().filter(in_use).map(with_server).collect();
         let usual_count = servers.len().max(config.copysets).max(1);
         let pairs_of_servers = (BTreeSet::from_iter(servers.values()).len().pow(2) / 2).max(1);
         let mut copysets = Self {
@@ -111,7 +111,7 @@ impl Copysets {
             usual_count,
             usual_groups: groups.div_ceil(usual_count).max(1),
         };
-        for group in map.groups.values() {
+        for group in view.groups() {
             Copyset::of(group).into_iter().for_each(|set| copysets.add(group.id, set));
         }
         Some(copysets)

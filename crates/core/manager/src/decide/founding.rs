@@ -1,4 +1,4 @@
-//! Founds groups, at first and as drives are added.
+//! Founds a pool's groups, at first and as drives are added.
 //!
 //! Invariant: how many groups there are to be depends only on which drives are up, and never falls
 //! as more come up. So the order and timing of their arrival leave no trace in the count. A new group
@@ -37,7 +37,7 @@ impl Plan {
         let founded = self.0.iter().take_while(is_founded).count();
         self.0.drain(..founded);
         if founded == 0 || !self.can_go_on(view) {
-            let batches = view.map.groups.len() / GROUPS_PER_PLANNED / MOST_AT_ONCE + 1;
+            let batches = view.group_count() / GROUPS_PER_PLANNED / MOST_AT_ONCE + 1;
             self.0 = Founder::new(view, config).take(batches * MOST_AT_ONCE).collect();
         }
         self.0.iter().take(MOST_AT_ONCE).cloned().collect()
@@ -68,23 +68,27 @@ struct Founder<'a> {
     /// How many groups each rack's drives are to have for each of their blocks.
     levels: BTreeMap<&'a str, f64>,
     wanted: usize,
+    /// With those that it has laid out.
+    count: usize,
     next: GroupId,
     /// How many groups prefer each drive as their primary.
     preferred: BTreeMap<DriveId, usize>,
 }
 
 pub fn is_due(view: View, config: &Config) -> bool {
-    view.map.groups.len()
-        < wanted(view, config.groups_per_drive).max(view.map.next_group().0 as usize)
+    let has_a_hole = view.map.groups.len() < view.map.next_group().0 as usize;
+    (has_a_hole || view.group_count() < wanted(view, config.groups_per_drive))
+        && view.pool.is_some_and(|it| view.map.pool(it).is_some())
         && Founder::new(view, config).choose().is_some()
 }
 
 impl<'a> Founder<'a> {
     fn new(view: View<'a>, config: &Config) -> Self {
         // A replacement drive is kept for the groups of the one it replaces.
-        let heirs: BTreeSet<_> = (view.map.drives.keys())
-            .filter(|&&drive| view.map.load(drive) > 0)
-            .filter_map(|&drive| view.bay(drive)?.drive.filter(|&heir| heir != drive))
+        let heirs: BTreeSet<_> = view
+            .drives()
+            .filter(|&(drive, _)| view.map.load(drive) > 0)
+            .filter_map(|(drive, _)| view.bay(drive)?.drive.filter(|&heir| heir != drive))
             .collect();
         let in_service = |drive| view.map.duty(drive) == Duty::InService;
         let wanted = wanted(view, config.groups_per_drive);
@@ -93,16 +97,17 @@ impl<'a> Founder<'a> {
             view,
             levels: levels(&placer.size_by_rack(), (wanted * COPIES) as f64, wanted as f64),
             placer,
-            latest: view.map.groups.values().next_back().and_then(Copyset::of),
+            latest: view.last_group().and_then(Copyset::of),
             copysets: Copysets::limited(view, config, wanted),
             wanted,
+            count: view.group_count(),
             next: unused_from(view, GroupId(0)),
             preferred: BTreeMap::new(),
         }
     }
 
     fn choose(&self) -> Option<Vec<Candidate<'a>>> {
-        if self.next.0 as usize >= self.wanted && self.next >= self.view.map.next_group() {
+        if self.count >= self.wanted && self.next >= self.view.map.next_group() {
             return None;
         }
         self.existing_copyset().or_else(|| self.new_copyset())
@@ -184,7 +189,7 @@ fn unused_from(view: View, first: GroupId) -> GroupId {
 
 fn wanted(view: View, groups_per_drive: usize) -> usize {
     let mut racks = BTreeMap::<&str, usize>::new();
-    for (&drive, record) in view.map.drives.iter() {
+    for (drive, record) in view.drives() {
         if view.is_up(drive) && !view.map.is_leaving(drive) {
             *racks.entry(&record.rack).or_default() += 1;
         }
@@ -215,7 +220,9 @@ impl Iterator for Founder<'_> {
         });
         *self.preferred(drives[0]) += 1;
         let drives: Vec<_> = drives.iter().map(|&it| (it, self.view.map.rack_id(it))).collect();
-        let group = GroupRecord::found(self.next, &drives);
+        let pool = self.view.pool.unwrap_or_default().into();
+        let group = GroupRecord { pool, ..GroupRecord::found(self.next, &drives) };
+        self.count += 1;
         assert!(!self.view.map.groups.contains_key(&group.id), "a group would be founded twice");
         self.latest = Copyset::of(&group);
         if let Some((copysets, set)) = self.copysets.as_mut().zip(self.latest) {

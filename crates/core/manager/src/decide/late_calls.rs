@@ -8,7 +8,7 @@
 //! repeat that finds the map as it wants it has nothing to change, and so still succeeds.
 
 use holdfast_block::LayerId;
-use holdfast_map::GatewayId;
+use holdfast_map::{GatewayId, PoolId};
 
 use super::job_ids::{Aim, JobId};
 use super::{affected, lookup, slots};
@@ -85,6 +85,9 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
                 .flat_map(topics)
                 .skip(usize::from(!is_new))
                 .collect()
+        }
+        Request::Pool(request) => {
+            Vec::from_iter(request.pool_changed().map(|it| Topic::Pool(PoolId::named(it))))
         }
         // It may have been brought back, used and deleted again.
         Request::Trash(request) => Vec::from_iter(

@@ -10,7 +10,7 @@ use holdfast_block::{BLOCK_BYTES, DriveId, GroupId, Version};
 use holdfast_map::{AcceptedLoss, GroupRecord, VolumeSpec};
 use holdfast_wire::control::{CopyState, DriveState, Stall};
 
-use super::placement::{Placer, racks};
+use super::placement::{Placer, Placers, racks};
 use super::{Step, affected, erasure};
 use crate::api::{AcceptLoss, Affected, DriveCondition, Duty, Error, ErrorKind};
 use crate::fleet::View;
@@ -351,9 +351,9 @@ pub fn accept(
         let groups = request.groups.iter().copied().collect();
         return Ok(Step::Done(affected::by_groups(view.map, &groups)));
     }
-    let (mut edit, mut placer) = (Edit::default(), Placer::new(view, |_| true));
+    let (mut edit, mut placers) = (Edit::default(), Placers::default());
     for group in pending.into_values().take(GROUPS_AT_ONCE) {
-        let next = after_loss(view, group, request.keep_old_data, &mut placer)?;
+        let next = after_loss(view, group, request.keep_old_data, placers.of(view, *group.pool))?;
         tracing::warn!(group = %group.id, loss = ?next.lost, "an operator is accepting a loss");
         edit = edit.and(view.map.put(Record::Group(next)));
     }

@@ -3,6 +3,7 @@
 //! Invariant: each looks only at the state, never at how its last edit fared, so it can be asked
 //! again after any outcome. It is finished when the map shows what it wanted.
 
+pub mod advice;
 pub mod affected;
 pub mod attachments;
 pub mod balance;
@@ -27,6 +28,7 @@ pub mod names;
 pub mod notices;
 pub mod outages;
 pub mod placement;
+pub mod pools;
 pub mod projects;
 pub mod quorum;
 pub mod rebuild;
@@ -40,6 +42,7 @@ pub mod spellings;
 pub mod standbys;
 pub mod starts;
 pub mod states;
+pub mod stripes;
 pub mod tenancy;
 mod tokens;
 pub mod trash;

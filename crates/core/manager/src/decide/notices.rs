@@ -235,10 +235,18 @@ fn check_no_wider_notice<'a>(
 /// What is dead is rebuilt in any case, as far as there is room, and draining it only ends the wait.
 /// So that is refused only if three racks could not be had even with those that are merely silent.
 fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
+    let has_some = |pool: &View| pool.drives().any(|it| view.map.covers(scope, it.0));
+    // Once there are groups, a pool that has none needs no drives.
+    let is_used = |pool: &View| pool.group_count() > 0 || view.map.groups.is_empty();
+    view.pools().filter(has_some).filter(is_used).try_for_each(|it| check_room_in_pool(it, scope))
+}
+
+fn check_room_in_pool(view: View, scope: &Scope) -> Result<(), Error> {
     let (map, mut capacities) = (view.map, BTreeMap::<&str, f64>::new());
     let leaves = |drive| map.is_leaving(drive) || map.covers(scope, drive);
-    let is_dead = map.drives_in(scope).all(|drive| is_dead(view, drive));
-    for (&drive, record) in map.drives.iter() {
+    let is_dead =
+        map.drives_in(scope).filter(|&it| view.may_include(it)).all(|drive| is_dead(view, drive));
+    for (drive, record) in view.drives() {
         // One that is away may turn out to have been replaced by another that is draining.
         let may_return =
             is_dead && map.load(drive) > 0 && view.condition(drive) == DriveCondition::Silent;
@@ -247,8 +255,9 @@ fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
         }
     }
     let refuse = |why: String| {
-        let place = scope.place();
-        Err(ErrorKind::Conflict.because(format!("without {place} {why}; add drives first")))
+        let (place, in_pool) = (scope.place(), view.in_pool());
+        Err(ErrorKind::Conflict
+            .because(format!("without {place} {why}{in_pool}; add drives first")))
     };
     if capacities.len() < COPIES {
         let left = capacities.len();

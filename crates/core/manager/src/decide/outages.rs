@@ -18,7 +18,7 @@ use crate::fleet::View;
 /// In units of the urgent grace: a minute, for a third rack to show that the whole site is going.
 const WITH_TWO_RACKS_DARK: u32 = 6;
 
-/// The racks that seem to have no power. They are found on first need, for one batch of decisions.
+/// The racks in which a pool's drives seem to have no power. They are found on first need, for one batch of decisions.
 pub struct Outages<'a> {
     view: View<'a>,
     dark_racks: OnceCell<BTreeSet<&'a str>>,
@@ -47,10 +47,10 @@ impl<'a> Outages<'a> {
 
 /// Whether groups may be waiting for dark racks, and could go on in others if one were drained.
 pub fn would_a_drain_help(view: View) -> bool {
-    let staying = view.map.drives.keys().filter(|&&drive| !view.map.is_leaving(drive));
+    let staying = view.drives().map(|it| it.0).filter(|&drive| !view.map.is_leaving(drive));
     let racks = |is_up| {
-        let drives = staying.clone().filter(|&&drive| view.is_up(drive) == is_up);
-        BTreeSet::from_iter(drives.map(|&drive| view.map.rack(drive)))
+        let drives = staying.clone().filter(|&drive| view.is_up(drive) == is_up);
+        BTreeSet::from_iter(drives.map(|drive| view.map.rack(drive)))
     };
     racks(true).len() >= 2 && dark_racks(view).intersection(&racks(false)).count() >= 2
 }
@@ -59,7 +59,7 @@ pub fn would_a_drain_help(view: View) -> bool {
 /// So is one that holds no copies: it has been retired or rebuilt, and says nothing of the site.
 fn dark_racks<'a>(view: View<'a>) -> BTreeSet<&'a str> {
     let mut racks = BTreeMap::<_, Vec<_>>::new();
-    for (&drive, record) in view.map.drives.iter() {
+    for (drive, record) in view.drives() {
         racks.entry(record.rack.as_str()).or_default().push((drive, record.shard.server));
     }
     racks.retain(|_, drives| {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId};
+use holdfast_map::PoolId;
 use holdfast_wire::control::{DriveReport, Headroom};
 
 use crate::api::Duty;
@@ -47,7 +48,18 @@ pub struct Candidate<'a> {
     pub size: u64,
 }
 
+/// One for each pool, made on first need.
+#[derive(Default)]
+pub struct Placers<'a>(BTreeMap<PoolId, Placer<'a>>);
+
+impl<'a> Placers<'a> {
+    pub fn of(&mut self, view: View<'a>, pool: PoolId) -> &mut Placer<'a> {
+        self.0.entry(pool).or_insert_with(|| Placer::new(view.of_pool(pool), |_| true))
+    }
+}
+
 impl<'a> Placer<'a> {
+    /// `view` is of one pool.
     pub fn new(view: View<'a>, eligible: impl Fn(DriveId) -> bool) -> Self {
         let mut placer = Self {
             view,
@@ -57,7 +69,7 @@ impl<'a> Placer<'a> {
             sizes: group_sizes(view),
             full: Vec::new(),
         };
-        for (&drive, record) in view.map.drives.iter() {
+        for (drive, record) in view.drives() {
             let Some(bay) = view.bay(drive) else { continue };
             let (duty, capacity) = (view.map.duty(drive), record.capacity_blocks.max(1));
             if view.is_up(drive) && duty != Duty::Removed && eligible(drive) {
@@ -200,8 +212,7 @@ pub fn racks<'a>(view: View<'a>, drives: impl Iterator<Item = DriveId>) -> BTree
 /// In blocks, by group number: the most that any copy reports.
 pub fn group_sizes(view: View) -> Vec<f64> {
     let mut sizes = vec![0.0f64; view.map.next_group().0 as usize];
-    let bays = view.reports().flat_map(|(_, report)| &report.drives);
-    for copy in bays.flat_map(|bay| &bay.copies) {
+    for copy in view.reported_bays().flat_map(|bay| &bay.copies) {
         if let Some(size) = sizes.get_mut(copy.group.0 as usize) {
             *size = size.max(copy.blocks as f64);
         }

@@ -3,13 +3,13 @@
 //! Invariant: every edit that adds to what a project's quota limits swaps its tally, so of two that race, one is
 //! judged again with the other counted. A change of the project swaps the counter of ids, as each creation does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::tokens::Token;
-use super::{Step, checks, layers, usage};
+use super::{Step, checks, layers, pools, usage};
 use crate::api::{
     Charge, DEFAULT_PROJECT, Error, ErrorKind, NewProject, PAGE_ITEMS, ProjectInfo, ProjectRequest,
-    ProjectSettings, Quota, Response,
+    ProjectSettings, Quota, Response, TierUse,
 };
 use crate::fleet::View;
 use crate::format_size;
@@ -25,11 +25,11 @@ pub fn decide(
     first_id: &mut Option<u64>,
 ) -> Result<Step<Response>, Error> {
     let map = view.map;
-    let shown = |project| Response::Project(describe(view, project, usage::room_bytes(view)));
+    let shown = |project| Response::Project(describe(view, project, &pools::room_by_tier(view)));
     Ok(match request {
         ProjectRequest::Create(new) => create(map, new, entropy)?.map(shown),
         ProjectRequest::Show { name } => Step::Done(shown(find(map, name)?)),
-        ProjectRequest::Set { name, settings } => set(map, name, *settings)?.map(shown),
+        ProjectRequest::Set { name, settings } => set(map, name, settings)?.map(shown),
         ProjectRequest::Delete { name } => delete(map, name, first_id)?.map(|()| Response::Done {}),
         ProjectRequest::List { after, only } => {
             let is_wanted = |it: &ProjectRecord| {
@@ -64,12 +64,22 @@ pub fn describe_each(
     view: View,
     projects: impl Iterator<Item = ProjectRecord>,
 ) -> Vec<ProjectInfo> {
-    let room_bytes = usage::room_bytes(view);
-    projects.map(|it| describe(view, it, room_bytes)).collect()
+    let rooms = pools::room_by_tier(view);
+    projects.map(|it| describe(view, it, &rooms)).collect()
 }
 
-fn describe(view: View, project: ProjectRecord, room_bytes: u64) -> ProjectInfo {
+fn describe(view: View, project: ProjectRecord, rooms: &BTreeMap<String, u64>) -> ProjectInfo {
+    let tiers = rooms.keys().chain(project.tier_quotas.keys()).map(|tier| {
+        let charged = view.map.promised_in_tier(&project.name, tier);
+        let usage = TierUse {
+            charged_bytes: charged.try_into().unwrap_or(u64::MAX),
+            quota_bytes: project.tier_quotas.get(tier).copied(),
+            room_bytes: rooms.get(tier).copied().unwrap_or(0),
+        };
+        (tier.clone(), usage)
+    });
     ProjectInfo {
+        tiers: tiers.collect(),
         id: id_of(&project),
         quota: project.quota,
         charged: view.map.charged_to(&project.name),
@@ -77,7 +87,7 @@ fn describe(view: View, project: ProjectRecord, room_bytes: u64) -> ProjectInfo 
             .map
             .volumes_of(&project.name, None)
             .try_fold(0, |sum: u64, it| Some(sum.saturating_add(usage::used_bytes(view, it)?))),
-        room_bytes,
+        room_bytes: rooms.values().copied().fold(0, u64::saturating_add),
         trash_seconds: project.trash_seconds,
         name: project.name,
     }
@@ -86,6 +96,7 @@ fn describe(view: View, project: ProjectRecord, room_bytes: u64) -> ProjectInfo 
 fn create(map: &Mirror, new: &NewProject, entropy: u64) -> Result<Step<ProjectRecord>, Error> {
     checks::check_name(&new.name, "project")?;
     let token = Token::new(new.token.unwrap_or(entropy), &(new.quota, new.trash_seconds));
+    let token = token.and_if(!new.tier_quotas.is_empty(), &new.tier_quotas);
     if let Some(made) = map.project(&new.name) {
         let why = format!("a project named {:?} already exists; choose another name", new.name);
         let is_repeat = made.name != DEFAULT_PROJECT && token.is_repeat_of(&[made.token])?;
@@ -94,13 +105,25 @@ fn create(map: &Mirror, new: &NewProject, entropy: u64) -> Result<Step<ProjectRe
     let mut project = ProjectRecord::blank(&new.name);
     (project.id, project.token, project.quota) = (entropy, token.stamp, new.quota);
     project.trash_seconds = new.trash_seconds.unwrap_or(project.trash_seconds);
+    new.tier_quotas.keys().try_for_each(|it| pools::check_tier(map, it))?;
+    *project.tier_quotas = new.tier_quotas.clone();
     save(map, project)
 }
 
-fn set(map: &Mirror, name: &str, settings: ProjectSettings) -> Result<Step<ProjectRecord>, Error> {
+fn set(map: &Mirror, name: &str, settings: &ProjectSettings) -> Result<Step<ProjectRecord>, Error> {
     let old = find(map, name)?;
     let trash_seconds = settings.trash_seconds.unwrap_or(old.trash_seconds);
-    let new = ProjectRecord { quota: settings.quota.over(old.quota), trash_seconds, ..old.clone() };
+    let mut new =
+        ProjectRecord { quota: settings.quota.over(old.quota), trash_seconds, ..old.clone() };
+    for (tier, &most) in &settings.tier_quotas {
+        match most {
+            Some(most) => {
+                pools::check_tier(map, tier)?;
+                new.tier_quotas.insert(tier.clone(), most)
+            }
+            None => new.tier_quotas.remove(tier),
+        };
+    }
     if new == old { Ok(Step::Done(old)) } else { save(map, new) }
 }
 
@@ -137,14 +160,36 @@ fn delete(map: &Mirror, name: &str, first_id: &mut Option<u64>) -> Result<Step<(
 pub fn save_within_quota(map: &Mirror, volume: VolumeRecord) -> Result<Edit, Error> {
     let project = map.project_of(&volume);
     let added = volume.charge().beyond(map.charge_for(volume.spec.id, &project.name));
+    check_tier_quota(map, &project, &map.tier_of(map.pool_of(&volume)), added.size_bytes)?;
     Ok(admit(map, &project, added)?.and(layers::save(map, volume)))
+}
+
+pub fn check_tier_quota(
+    map: &Mirror,
+    project: &ProjectRecord,
+    tier: &str,
+    added: u128,
+) -> Result<(), Error> {
+    let Some(&most) = project.tier_quotas.get(tier).filter(|_| added > 0) else { return Ok(()) };
+    let total = map.promised_in_tier(&project.name, tier) + added;
+    if total <= most.into() {
+        return Ok(());
+    }
+    Err(ErrorKind::OverQuota.because(format!(
+        "project {0} would have {1} of volumes in the tier {tier}, and its quota there is {2}. Its trash \
+         counts too. Purge something, or have the quota raised with `holdfast project set {0}`",
+        project.name,
+        format_size(total.try_into().unwrap_or(u64::MAX)),
+        format_size(most)
+    )))
 }
 
 /// What must go with an edit that adds so much to the project. The tally is swapped only if the quota limits that.
 pub fn admit(map: &Mirror, project: &ProjectRecord, added: Charge) -> Result<Edit, Error> {
     check_quota(map, project, added)?;
     let Quota { size_bytes, volumes, snapshots } = project.quota;
-    let is_limited = (size_bytes.is_some() && added.size_bytes > 0)
+    let is_limited = ((size_bytes.is_some() || !project.tier_quotas.is_empty())
+        && added.size_bytes > 0)
         || (volumes.is_some() && added.volumes > 0)
         || (snapshots.is_some() && added.snapshots > 0);
     Ok(tally(project)
@@ -155,7 +200,8 @@ pub fn admit(map: &Mirror, project: &ProjectRecord, added: Charge) -> Result<Edi
 
 /// The one that an edit must swap if it adds to the project.
 pub fn tally(project: &ProjectRecord) -> Option<u64> {
-    (project.quota != Quota::default()).then(|| ProjectRecord::slot(&project.name))
+    (project.quota != Quota::default() || !project.tier_quotas.is_empty())
+        .then(|| ProjectRecord::slot(&project.name))
 }
 
 pub fn check_quota(map: &Mirror, project: &ProjectRecord, added: Charge) -> Result<(), Error> {

@@ -22,15 +22,16 @@ use crate::{COPIES, Config};
 
 /// Whether it is regular, but for a new copy that a move is making.
 pub fn is_whole(view: View, group: &GroupRecord) -> bool {
-    let Some(Relocation { to, .. }) = group.moving else {
+    let Some(Relocation { from, to }) = group.moving else {
         return view.map.summary(group.id).is_regular;
     };
     group.members.len() == COPIES + 1
         && group.excused.is_empty()
-        && racks(view, group.counted().filter(|&drive| drive != to)).len() == COPIES
+        && (group.has_moved_from(from)
+            || racks(view, group.counted().filter(|&drive| drive != to)).len() == COPIES)
 }
 
-/// What the reviews of one batch share. Each part looks at every drive, so it is built on first need.
+/// What the reviews of one batch share in one pool. Each part looks at every drive, so it is built on first need.
 pub struct Batch<'a> {
     placer: Option<Placer<'a>>,
     standbys: Candidates<'a>,
@@ -51,7 +52,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-/// The group's next record, if a manager should change it.
+/// The group's next record, if a manager should change it. `view` is of its pool.
 pub fn review<'a>(
     view: View<'a>,
     config: &Config,

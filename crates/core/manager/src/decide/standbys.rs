@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::DriveId;
-use holdfast_map::GroupRecord;
+use holdfast_map::{GroupRecord, PoolId};
 use holdfast_wire::control::Headroom;
 
 use super::copysets::{self, Copyset};
@@ -40,15 +40,15 @@ enum Fit {
     SameServer,
 }
 
-/// The drives that may be named, by rack. It is filled on first need, for one batch of choices.
+/// The drives that may be named, by pool and rack. It is filled on first need, for one batch of choices.
 pub struct Candidates<'a> {
     view: View<'a>,
-    racks: Option<BTreeMap<&'a str, Vec<DriveId>>>,
+    racks: BTreeMap<PoolId, BTreeMap<&'a str, Vec<DriveId>>>,
 }
 
 impl<'a> Candidates<'a> {
     pub fn new(view: View<'a>) -> Self {
-        Self { view, racks: None }
+        Self { view, racks: BTreeMap::new() }
     }
 
     /// Replaces the standbys of a group that needs a witness and has none that is up and in service,
@@ -76,9 +76,9 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    /// For groups that are not in the map yet. Those of one copyset would all come to the same choice.
+    /// For groups of the view's pool that are not in the map yet. Those of one copyset would all come to the same choice.
     pub fn name_for_new(&mut self, config: &Config, groups: &mut [GroupRecord]) {
-        let are_shared = copysets::are_limited(self.view.map, config);
+        let are_shared = copysets::are_limited(self.view, config);
         for alike in groups.chunk_by_mut(|a, b| are_shared && Copyset::of(a) == Copyset::of(b)) {
             let standbys = self.standbys_for(config, &alike[0]);
             alike.iter_mut().for_each(|group| group.standbys.clone_from(&standbys));
@@ -87,8 +87,8 @@ impl<'a> Candidates<'a> {
 
     /// The standbys that the group should have. Those that it has stay, unless others suit it better.
     pub fn standbys_for(&mut self, config: &Config, group: &GroupRecord) -> Vec<DriveId> {
-        let view = self.view;
-        let copyset = Copyset::of(group).filter(|_| copysets::are_limited(view.map, config));
+        let view = self.view.of_pool(*group.pool);
+        let copyset = Copyset::of(group).filter(|_| copysets::are_limited(view, config));
         if let Some(shared) = copyset.and_then(|set| those_of_copyset(view, config, set, group)) {
             return shared;
         }
@@ -133,7 +133,8 @@ impl<'a> Candidates<'a> {
             let idlest = apart.take(choices).min_by_key(|&&drive| view.map.standby_load(drive));
             idlest.or(free.next()).copied()
         };
-        let racks = self.racks.get_or_insert_with(|| by_rack(view));
+        let racks =
+            self.racks.entry(*group.pool).or_insert_with(|| by_rack(view.of_pool(*group.pool)));
         let mut best: Vec<_> = racks.values().filter_map(best_of).collect();
         best.sort_by_key(|&drive| lot(drive));
         best
@@ -158,9 +159,10 @@ pub fn offer_more(view: View, group: &GroupRecord, next: &GroupRecord) -> Option
             && may_answer(drive)
             && !view.is_left_alone(group.id, drive)
     };
-    let (drives, lot) = (&view.map.drives, DriveId(shuffle(group.id.0.into(), 0)));
-    let sample = drives.range(lot..).chain(drives.range(..lot)).take(MOST_LOOKED_AT);
-    let mut untried = Vec::from_iter(sample.map(|(&drive, _)| drive).filter(is_untried));
+    let (pool, lot) = (view.of_pool(*group.pool), DriveId(shuffle(group.id.0.into(), 0)));
+    let earlier = pool.drives().take_while(|it| it.0 < lot);
+    let sample = pool.drives_from(lot).chain(earlier).take(MOST_LOOKED_AT);
+    let mut untried = Vec::from_iter(sample.map(|(drive, _)| drive).filter(is_untried));
     // The primary cannot tell which of those that are offered limp, so they wait for the next offer.
     if untried.iter().any(|&it| !view.map.is_limping(it) && view.is_up(it)) {
         untried.retain(|&it| !view.map.is_limping(it));
@@ -228,7 +230,7 @@ pub fn excused(view: View, group: &GroupRecord) -> Vec<DriveId> {
 
 fn by_rack<'a>(view: View<'a>) -> BTreeMap<&'a str, Vec<DriveId>> {
     let mut racks = BTreeMap::<_, Vec<_>>::new();
-    for (&drive, record) in view.map.drives.iter() {
+    for (drive, record) in view.drives() {
         if view.is_up(drive) && view.map.duty(drive) == Duty::InService && !is_full(view, drive) {
             racks.entry(record.rack.as_str()).or_default().push(drive);
         }
@@ -255,8 +257,7 @@ fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
     }
 }
 
-/// Every change of a record pauses its group for a moment, so an absent drive gets the same grace
-/// as a copy would.
+/// An absent drive gets the same grace as a copy would, or each restart would change many records.
 fn is_usable(view: View, config: &Config, group: &GroupRecord, drive: DriveId) -> bool {
     match view.condition(drive) {
         _ if view.is_left_alone(group.id, drive) => false,

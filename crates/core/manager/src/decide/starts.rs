@@ -12,7 +12,7 @@ use holdfast_wire::control::{
     Enrolment, FromManager, GatewayInfo, Incarnation, Past, Stall, Standing, Tenure,
 };
 
-use super::{Step, spellings};
+use super::{Step, pools, spellings};
 use crate::fleet::View;
 use crate::mirror::{
     DriveRecord, Edit, GatewayRecord, LaneStart, Mirror, Record, Saving, TenureRecord,
@@ -24,7 +24,9 @@ const NEIGHBOURS_AT_ONCE: usize = 16;
 
 pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromManager> {
     let map = view.map;
-    if let Some(why) = spellings::objection(map, enrolment) {
+    if let Some(why) =
+        spellings::objection(map, enrolment).or_else(|| pools::objection(map, shard, enrolment))
+    {
         return Step::Done(FromManager::NotEnrolled { nonce: enrolment.nonce, why });
     }
     let known = map.drives.get(&enrolment.drive);

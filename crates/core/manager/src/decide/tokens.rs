@@ -27,6 +27,11 @@ impl Token {
         Self { given, stamp: shuffle(given, 0) & !OF_ARGUMENTS | digest & OF_ARGUMENTS }
     }
 
+    /// With arguments that release 3 lacked. If none is given, the stamp is the one that it would have left.
+    pub fn and_if(self, are_given: bool, arguments: &impl Serialize) -> Self {
+        if are_given { Self::new(self.given, &(self.stamp, arguments)) } else { self }
+    }
+
     /// Whether this same request left one of the stamps. An error if another with its token did.
     pub fn is_repeat_of(self, stamps: &[u64]) -> Result<bool, Error> {
         // Release 1 kept the bare token.

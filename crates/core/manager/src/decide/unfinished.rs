@@ -103,6 +103,7 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
         | EndExport { .. } => Ok(()),
         // These change no volume that exists.
         Create(_)
+        | Pool(_)
         | Project(_)
         | List(_)
         | Show { .. }

@@ -143,13 +143,15 @@ fn readers_of(volume: &VolumeRecord, layer: LayerId) -> impl Iterator<Item = &Sn
 
 /// What guests can still write before the drives hold what they are promised to. No rack takes two copies.
 pub fn room_bytes(view: View) -> u64 {
+    let usable = view.pools().filter(|it| it.pool.is_some_and(|it| view.map.pool(it).is_some()));
+    usable.map(room_in_pool).fold(0, u64::saturating_add)
+}
+
+fn room_in_pool(view: View) -> u64 {
     let mut by_rack = BTreeMap::<_, u64>::new();
-    let drives = view
-        .map
-        .drives
-        .iter()
-        .filter(|(id, _)| view.is_up(**id) && view.map.duty(**id) == Duty::InService);
-    for (drive, bay) in drives.filter_map(|(&id, drive)| Some((drive, view.bay(id)?))) {
+    let drives =
+        view.drives().filter(|&(id, _)| view.is_up(id) && view.map.duty(id) == Duty::InService);
+    for (drive, bay) in drives.filter_map(|(id, drive)| Some((drive, view.bay(id)?))) {
         let room = (bytes(bay.capacity_blocks) / 100 * PROMISED_PERCENT)
             .saturating_sub(bytes(bay.used_blocks));
         let sum = by_rack.entry(&drive.rack).or_default();

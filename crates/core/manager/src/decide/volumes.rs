@@ -2,15 +2,16 @@
 //!
 //! Invariant: an id is never reused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Attachments, RateLimits, VolumeSpec};
+use holdfast_map::{Attachments, GatewayId, PoolId, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
+use super::stripes::{Placer, stripes_for};
 use super::tokens::Token;
 use super::{
-    Step, attachments, checks, layers, lookup, loss, names, projects, states, tenancy, usage,
+    Step, attachments, checks, layers, lookup, loss, names, pools, projects, states, tenancy, usage,
 };
 use crate::Config;
 use crate::api::{
@@ -19,63 +20,37 @@ use crate::api::{
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    Birth, Deleted, Edit, History, Key, Mirror, Provision, Record, Saving, VolumeRecord, Work,
-    shuffle,
+    Birth, Deleted, Edit, History, Key, Mirror, Record, Saving, VolumeRecord, Work, shuffle,
 };
 
 const LARGEST_BYTES: u64 = 256 << 40;
 /// At this rate the largest request already takes half a minute.
 const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
 const LONGEST_BURST_S: u64 = 24 * 3600;
-const MOST_PASSED_OVER: usize = 256;
 /// Of volumes and tallies. etcd limits the operations of a swap.
 const MOST_RECORDS: usize = 100;
 
-/// With up to this many groups, which is 16 servers of 12 drives, a gateway needs few connections even
-/// if it talks to every drive.
-const GROUPS_OF_A_SMALL_CLUSTER: usize = 2048;
-/// A volume has one group for each of these in its size, so that no group grows too large to move.
-const STRIPE_BYTES: u64 = 128 << 30;
-
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
-
-/// How many groups a new volume gets. A gateway keeps a connection to the primary of each, and needs
-/// its word for flushes, so a large cluster gives fewer. journal/cells.md has the figures.
-pub fn stripes_for(config: &Config, cluster_groups: usize, size_bytes: u64) -> usize {
-    let most = config.groups_per_volume;
-    let for_cluster = most * GROUPS_OF_A_SMALL_CLUSTER / cluster_groups.max(1);
-    let for_size = size_bytes.div_ceil(STRIPE_BYTES) as usize;
-    for_cluster.max(for_size).max(config.fewest_groups_per_volume).min(most).max(1)
-}
 
 /// New volumes that are to be saved together. Each is placed as if the earlier ones were there.
 pub struct Creation<'a> {
     view: View<'a>,
     config: Config,
     entropy: u64,
-    emptiest: BTreeSet<Provision>,
+    most_volumes: usize,
+    placers: BTreeMap<PoolId, Placer<'a>>,
     volumes: Vec<VolumeRecord>,
     tallies: BTreeSet<u64>,
 }
 
 impl<'a> Creation<'a> {
-    /// Groups that are not serving are passed over if enough others are, so that a volume is not
-    /// born stalled.
     pub fn new(view: View<'a>, most_volumes: usize, config: &Config, entropy: u64) -> Self {
-        let (map, stripes) = (view.map, config.groups_per_volume.max(1));
-        let wanted = most_volumes * stripes;
-        let is_serving =
-            |it: &Provision| map.groups.get(&it.group).is_some_and(|it| view.is_serving(it));
-        let nearly_emptiest = map.provisions.emptiest().take(wanted + MOST_PASSED_OVER);
-        let mut emptiest: BTreeSet<_> = nearly_emptiest.filter(is_serving).take(wanted).collect();
-        if emptiest.len() < stripes {
-            emptiest = map.provisions.emptiest().take(wanted).collect();
-        }
         Self {
             view,
             config: config.clone(),
             entropy,
-            emptiest,
+            most_volumes,
+            placers: BTreeMap::new(),
             volumes: Vec::new(),
             tallies: BTreeSet::new(),
         }
@@ -93,17 +68,24 @@ impl<'a> Creation<'a> {
         let token = Token::new(
             token,
             &(new.size_bytes, new.cache, new.limits, &new.labels, new.protected, &new.serial),
-        );
+        )
+        .and_if(new.pool.is_some() || new.tier.is_some(), &(&new.pool, &new.tier));
         let project =
             projects::find(self.view.map, new.project.as_deref().unwrap_or(DEFAULT_PROJECT))?;
         let made = made_before(self.view.map, (&new.name, &project.name), token, seen)?;
         if made.is_none() && self.volumes.iter().all(|other| other.spec.name != new.name) {
             let volume = self.blank(new, token)?;
             projects::check_quota(self.view.map, &project, volume.charge())?;
+            let tier_of = |it: &VolumeRecord| self.view.map.tier_of(self.view.map.pool_of(it));
+            let (tier, size) = (tier_of(&volume), volume.charge().size_bytes);
+            projects::check_tier_quota(self.view.map, &project, &tier, size)?;
             // The others may yet fail, so they only put this one off.
             let others = self.volumes.iter().filter(|it| it.tenancy.project == project.name);
+            let in_tier = others.clone().filter(|it| tier_of(it) == tier);
+            let in_tier = size + in_tier.map(|it| it.charge().size_bytes).sum::<u128>();
             let together = others.map(VolumeRecord::charge).fold(volume.charge(), Charge::plus);
             if projects::check_quota(self.view.map, &project, together).is_ok()
+                && projects::check_tier_quota(self.view.map, &project, &tier, in_tier).is_ok()
                 && self.volumes.len() + self.tallies.len() < MOST_RECORDS
             {
                 self.tallies.extend(projects::tally(&project));
@@ -120,18 +102,33 @@ impl<'a> Creation<'a> {
         new.serial.as_deref().map(checks::check_serial).transpose()?;
         let last = self.volumes.last().map_or(self.view.map.last_volume, |last| last.spec.id);
         let id = id_after(last, self.entropy)?;
-        let stripes = stripes_for(&self.config, self.view.map.groups.len(), new.size_bytes);
-        let chosen: Vec<_> = (0..stripes).map_while(|_| self.emptiest.pop_first()).collect();
-        if chosen.is_empty() {
+        new.hypervisor.as_deref().map(|it| checks::check_name(it, "gateway")).transpose()?;
+        let hypervisor = new.hypervisor.as_deref().map(GatewayId::named);
+        let added = |pool| {
+            let there = self.volumes.iter().filter(|it| self.view.map.pool_of(it) == pool);
+            there.map(|it| it.spec.size_bytes).sum()
+        };
+        let pool = pools::choose(
+            self.view,
+            (new.pool.as_deref(), new.tier.as_deref()),
+            hypervisor,
+            added,
+        )?;
+        let view = self.view.of_pool(pool);
+        let stripes = stripes_for(&self.config, view.group_count(), new.size_bytes);
+        let placer = self.placers.entry(pool);
+        let placer = placer.or_insert_with(|| Placer::new(view, self.most_volumes, &self.config));
+        let groups = placer
+            .spread((new.size_bytes, stripes), &self.config)
+            .unwrap_or_else(|| placer.place((new.size_bytes, stripes), hypervisor, id.0));
+        if groups.is_empty() {
             return Err(no_groups());
         }
-        let share = new.size_bytes / chosen.len() as u64;
-        self.emptiest.extend(chosen.iter().map(|it| Provision::new(it.group, it.bytes + share)));
         let spec = VolumeSpec {
             id,
             name: new.name.clone(),
             size_bytes: new.size_bytes,
-            groups: chosen.iter().map(|provision| provision.group).collect(),
+            groups,
             layer: LayerId(0),
             below: Layers::default(),
             cache: new.cache,
@@ -340,6 +337,8 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         id: spec.id,
         name: spec.name.clone(),
         project: volume.tenancy.project.clone(),
+        pool: view.map.pool_name(view.map.pool_of(volume)),
+        tier: view.map.tier_of(view.map.pool_of(volume)),
         labels: volume.owners_labels(),
         unfinished: super::unfinished::state(view.map, volume),
         created_at: volume.tenancy.created_at,

@@ -1,9 +1,9 @@
 //! Whether the other racks could take over the copies of any one rack.
 //!
-//! Invariant: it goes by the room that rebuilds themselves go by. It treats a rack's drives as one
-//! pool, which is close enough, since a drive holds about a hundred groups.
+//! Invariant: it goes by the room that rebuilds themselves go by. It treats a rack's drives in a pool
+//! as one, which is close enough, since a drive holds about a hundred groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_map::RackId;
 use holdfast_wire::control::Headroom;
@@ -15,12 +15,11 @@ use crate::decide::placement::FULLEST;
 use crate::decide::placement::Placer;
 use crate::fleet::View;
 
+/// `view` is of one pool.
 pub fn examine(view: View, placer: &Placer, status: &mut Status) {
     let mut rooms = placer.room_by_rack();
     // The placer leaves out drives that are full.
-    for (_, drive) in
-        view.map.drives.iter().filter(|(id, _)| view.headroom(**id) != Headroom::Enough)
-    {
+    for (_, drive) in view.drives().filter(|it| view.headroom(it.0) != Headroom::Enough) {
         rooms.entry(&drive.rack).or_default();
     }
     // With only as many racks as copies, a rack is never rebuilt, however empty the others are.
@@ -28,7 +27,7 @@ pub fn examine(view: View, placer: &Placer, status: &mut Status) {
         return;
     }
     let mut blocks_by_racks = BTreeMap::<Vec<RackId>, f64>::new();
-    for group in view.map.groups.values() {
+    for group in view.groups() {
         let counted = group.members.iter().filter(|member| member.counted_since.is_some());
         let mut racks: Vec<_> = counted.map(|member| member.rack).collect();
         racks.sort_unstable();
@@ -37,13 +36,15 @@ pub fn examine(view: View, placer: &Placer, status: &mut Status) {
     let by_id: Vec<_> = rooms.iter().map(|(name, &room)| (RackId::named(name), room)).collect();
     let too_large =
         |name: &&&str| !can_absorb(RackId::named(name), &blocks_by_racks, by_id.clone());
-    status.racks_without_spare_room = rooms.keys().filter(too_large).map(|&it| it.into()).collect();
-    if !status.racks_without_spare_room.is_empty() {
+    let racks = Vec::from_iter(rooms.keys().filter(too_large).map(|&it| it.to_owned()));
+    let all = &mut status.racks_without_spare_room;
+    *all = Vec::from_iter(BTreeSet::from_iter(all.iter().chain(&racks).cloned()));
+    if !racks.is_empty() {
         status.warn(
             format!(
-                "The cluster is too full to make up for the loss of {}. Some groups would be left \
+                "The cluster is too full to make up for the loss of {}{}. Some groups would be left \
                  with two copies.",
-                some("rack", &status.racks_without_spare_room)
+                some("rack", &racks), view.in_pool()
             ),
             format!(
                 "Add drives, or delete volumes or snapshots. A rebuild fills no drive beyond {}%, \

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, DriveId};
-use holdfast_wire::control::{DriveReport, DriveState};
+use holdfast_wire::control::{DriveReport, DriveState, Tears};
 
 use super::some;
 use crate::Config;
@@ -25,6 +25,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         let leads = |group: &_| view.map.groups[group].primary == id;
         status.drives.push(DriveStatus {
             rack: record.rack.clone(),
+            pool: Some(view.map.pool_name(*record.pool)),
             capacity_bytes: bytes(record.capacity_blocks),
             provisioned_bytes: view.map.groups_on(id).map(|it| view.map.provisions.of(it)).sum(),
             duty: view.map.duty(id),
@@ -116,6 +117,7 @@ fn explain(config: &Config, unopened: &BTreeSet<String>, status: &mut Status) {
     };
     let full = those(&|drive| drive.full);
     let hung = those(&|drive| drive.condition == DriveCondition::Hung);
+    let dirty = those(&|drive| drive.tears == Some(Tears::FoundDirty));
     let silent = those(&|it| {
         let is_explained = unopened.contains(&format!("{}:{}", it.server, it.slot));
         it.condition == DriveCondition::Silent && it.duty != Duty::Maintenance && !is_explained
@@ -136,6 +138,16 @@ fn explain(config: &Config, unopened: &BTreeSet<String>, status: &mut Status) {
             format!("Check the kernel's log. {later}"),
         );
     }
+    if let Some(drives) = dirty {
+        status.warn(
+            format!(
+                "A start found garbage on {drives}, declared to tear cleanly. Commits there take two flushes again."
+            ),
+            "If that followed a power cut, the model tears dirtily: stop each server that has it in turn, and run \
+             `holdfast drive set --tears dirtily` on all such drives. If not, a sector has rotted, and \
+             `--tears cleanly` restores the declaration.",
+        );
+    }
     if let Some(drives) = silent {
         status.warn_of_consequence(
             format!("There is no word of {drives}."),
@@ -154,6 +166,7 @@ fn row(
     DriveStatus {
         id: id.map(|id| id.to_string()),
         rack: String::new(),
+        pool: None,
         server: server.to_owned(),
         slot: slot.to_owned(),
         condition,
@@ -167,6 +180,7 @@ fn row(
         in_use: false,
         scrubbed_round: bay.map_or(0, |bay| bay.scrubbed_round),
         counters: bay.map(|bay| bay.counters).unwrap_or_default(),
+        tears: bay.filter(|bay| bay.drive.is_some()).map(|bay| *bay.tears),
     }
 }
 

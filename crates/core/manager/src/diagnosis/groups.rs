@@ -10,7 +10,7 @@ use super::{losses, some};
 use crate::COPIES;
 use crate::api::{DriveCondition, GroupCounts, Status};
 use crate::decide::loss::{self, Doubt};
-use crate::decide::placement::Placer;
+use crate::decide::placement::{Placer, Placers};
 use crate::decide::{affected, erasure, outages, placement, rebuild};
 use crate::fleet::View;
 
@@ -52,12 +52,17 @@ enum Verdict {
 
 /// Whether all of them are healthy. Under an old map the newest copies look absent, and accepting a
 /// loss would throw them away, so it is never advised.
-pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut Status) -> bool {
+pub fn examine<'a>(
+    view: View<'a>,
+    is_map_old: bool,
+    placers: &mut Placers<'a>,
+    status: &mut Status,
+) -> bool {
     let mut ailing = BTreeMap::<_, Vec<_>>::new();
     status.groups.total = view.map.groups.len();
     for group in view.map.groups.values() {
         status.groups.moving += usize::from(group.moving.is_some());
-        let verdict = match judge(view, group, placer) {
+        let verdict = match judge(view, group, placers.of(view, *group.pool)) {
             stalled if stalled <= Verdict::Peering && is_map_old => Verdict::MapWentBackwards,
             verdict => verdict,
         };
@@ -93,10 +98,12 @@ pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut S
 /// Such a group also has a verdict, which says why its copy is out.
 fn warn_of_missing_witnesses(view: View, status: &mut Status) {
     let lacks_one = |it: &&GroupRecord| {
-        it.witnesses.len() < it.witnesses_wanted(it.counted()) && view.is_serving(it)
+        it.witnesses.len() < it.witnesses_wanted(it.counted())
+            && view.is_serving(it)
+            && view.of_pool(*it.pool).drive_count() > COPIES
     };
     let groups: Vec<_> = view.map.groups.values().filter(lacks_one).map(|it| it.id).collect();
-    if !groups.is_empty() && view.map.drives.len() > COPIES {
+    if !groups.is_empty() {
         status.warn(
             format!(
                 "There is no witness for {}, so new writes are saved on only two drives, or in only two racks.",
@@ -315,7 +322,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             format!(
                 "{} Or add a drive in a rack other than the survivor's.{}",
                 bring_back(),
-                match outages::would_a_drain_help(view) {
+                match view.pools().any(outages::would_a_drain_help) {
                     true => {
                         " Racks that have lost power are waited for; if they will not return, \
                          `holdfast drain` ends the wait."

@@ -16,6 +16,7 @@ mod losses;
 mod notices;
 mod old_maps;
 mod paths;
+mod pools;
 mod schedules;
 mod space;
 mod unfinished;
@@ -33,7 +34,7 @@ pub use self::old_maps::{held_back, no_read_quorum, no_write_quorum, refused, un
 use crate::api::{GatewayStatus, Problem, Severity, Status, VolumeState};
 use crate::decide::attachments::gateways;
 use crate::decide::balance::{self, Need};
-use crate::decide::placement::Placer;
+use crate::decide::placement::Placers;
 use crate::decide::quorum::Quorum;
 use crate::decide::{affected, erasure, lookup, states};
 use crate::fleet::View;
@@ -71,14 +72,18 @@ pub fn status(
     control_plane::examine(view, config, &mut status);
     limps::examine(view, config, &mut status);
     let is_map_old = refusal.is_some_and(Refusal::is_of_an_old_map);
-    let mut placer = Placer::new(view, |_| true);
-    let groups_well = groups::examine(view, is_map_old, &mut placer, &mut status);
+    let mut placers = Placers::default();
+    let groups_well = groups::examine(view, is_map_old, &mut placers, &mut status);
     witnesses::examine(view, &mut status);
-    capacity::examine(view, &placer, &mut status);
+    for pool in map.pools.with_drives() {
+        capacity::examine(view.of_pool(pool), placers.of(view, pool), &mut status);
+    }
     drives::examine(view, config, &mut status);
     space::examine(view, &mut status);
+    pools::examine(view, &mut status);
     let racks_well = drives::examine_spellings(view, &mut status);
-    let need = balance::need(view, config);
+    let need = view.pools().map(|it| balance::need(it, config)).min_by_key(Need::urgency);
+    let need = need.unwrap_or(Need::Nothing);
     let settled = current && examine_growth(view, &need, &mut status);
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
@@ -160,8 +165,13 @@ fn examine_growth(view: View, need: &Need, status: &mut Status) -> bool {
     } else if matches!(need, Need::Found) {
         status.warn("New drives are about to be given groups.", "Wait.");
     } else if view.map.groups.is_empty() {
-        let up = view.map.drives.iter().filter(|(id, _)| view.is_up(**id));
-        let racks = up.map(|(_, drive)| &drive.rack).collect::<BTreeSet<_>>().len();
+        let racks = |pool: View| {
+            let up = pool.drives().filter(|it| view.is_up(it.0));
+            up.map(|(_, drive)| drive.rack.clone()).collect::<BTreeSet<_>>().len()
+        };
+        let existing =
+            view.pools().filter(|it| it.pool.is_some_and(|it| view.map.pool(it).is_some()));
+        let racks = existing.map(racks).max().unwrap_or(0);
         status.critical(
             format!(
                 "There are no groups yet: drives are up in {racks} of the {COPIES} racks needed."

@@ -29,12 +29,14 @@ pub fn examine(view: View, status: &mut Status) {
              92% full. Until then, losing the shared server in a power cut needs an operator.",
         );
     }
-    let drives = view.map.drives.iter().filter(|(id, _)| view.map.duty(**id) != Duty::Removed);
-    if BTreeSet::from_iter(drives.map(|(_, it)| it.shard.server)).len() == COPIES {
-        status.notes.push(
-            "There is no fourth server to be a witness. If the racks lose power one after another, and a \
-             server then does not return, some groups may need an operator."
-                .to_owned(),
-        );
+    for pool in view.pools().filter(|it| it.pool.is_some_and(|it| view.map.pool(it).is_some())) {
+        let drives = pool.drives().filter(|it| view.map.duty(it.0) != Duty::Removed);
+        if BTreeSet::from_iter(drives.map(|(_, it)| it.shard.server)).len() == COPIES {
+            status.notes.push(format!(
+                "There is no fourth server{} to be a witness. If the racks lose power one after another, and a \
+                 server then does not return, some groups may need an operator.",
+                pool.in_pool()
+            ));
+        }
     }
 }

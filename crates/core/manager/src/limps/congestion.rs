@@ -7,18 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_wire::lateness::{Lateness, THRESHOLDS};
+use holdfast_wire::lateness::{Stage, THRESHOLDS};
 
 use super::evidence::Host;
 
-/// A follower is late if one write in so many has spent 32 ms on the way. Not far beyond that, the thresholds could no
-/// longer show that a suspect doubles the tail. Time in drives does not count: erratic ones must not hide a slow link.
+/// A follower is late if one write in so many has spent 32 ms in the stage that is watched. Not far beyond that, the thresholds could no
+/// longer show that a suspect doubles the tail.
 const ONE_IN: u64 = 4;
-const ON_THE_WAY: usize = THRESHOLDS.len() - 2;
+const LATE: usize = THRESHOLDS.len() - 2;
 /// Queues empty one after another, and the last would stand out.
 const DRAINS_WITHIN: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Congestion {
     /// For each primary's server in this round: of how many followers in other racks it has told, and how many were late.
     round: BTreeMap<Host, (u32, u32)>,
@@ -26,12 +26,12 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn hear(&mut self, primary: Host, follower: Host, lateness: &Lateness) {
-        if lateness.operations > 0 && follower.rack != primary.rack {
-            let slow = lateness.on_the_way.took[ON_THE_WAY];
+    pub fn hear(&mut self, primary: Host, follower: Host, operations: u32, stage: &Stage) {
+        if operations > 0 && follower.rack != primary.rack {
+            let slow = stage.took[LATE];
             let (all, late) = self.round.entry(primary).or_default();
             *all += 1;
-            *late += u32::from(u64::from(slow) * ONE_IN >= lateness.operations.into());
+            *late += u32::from(u64::from(slow) * ONE_IN >= operations.into());
         }
     }
 

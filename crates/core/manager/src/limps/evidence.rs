@@ -1,14 +1,17 @@
-//! Pools the primaries' timings across groups, and tells a drive, a server and a path apart.
+//! Adds up the primaries' timings across groups, and tells a drive, a server and a path apart.
 //!
 //! Invariant: one rack's word never convicts a server, because a primary with a bad link finds all
 //! its followers late. It takes a second rack, or the server's own timings towards a second rack.
 //! What one rack alone says is held against the path from it. Gateways have no say at all.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_block::DriveId;
 use holdfast_map::{RackId, ServerId};
-use holdfast_wire::lateness::{Lateness, Stage};
+use holdfast_wire::lateness::{Lateness, Stage, THRESHOLDS};
+use rustc_hash::FxHashMap;
 
 use super::series::{Bar, Counts, Norm, Norms, Series};
 use crate::mirror::{Evidence, Limper};
@@ -39,15 +42,27 @@ type Paths = BTreeMap<RackId, Series>;
 /// Each suspect is listed under its own rack. Its peers are the suspects of the other racks, so that
 /// a whole rack can stand out too.
 #[derive(Default)]
-pub struct Pool {
-    drives: BTreeMap<(RackId, DriveId), Series>,
+pub struct Peers {
+    drives: FxHashMap<(RackId, DriveId), Series>,
     /// The way to each server, as the primaries of other racks have timed it.
     as_follower: BTreeMap<Host, Paths>,
     /// The way from each server, as its own primaries have timed it.
     as_primary: BTreeMap<Host, Paths>,
 }
 
-impl Pool {
+impl Finding {
+    /// Servers come first, then drives, then paths, and of each the gravest.
+    pub fn rank(&self) -> (u8, Reverse<Duration>) {
+        let kind = match self.limper {
+            Limper::Server(_) => 0,
+            Limper::Drive(_) => 1,
+            Limper::Path { .. } => 2,
+        };
+        (kind, Reverse(self.evidence.gravity()))
+    }
+}
+
+impl Peers {
     pub fn add(&mut self, primary: Host, follower: Host, drive: DriveId, lateness: Lateness) {
         let Lateness { operations, blocks, in_drive, on_the_way } = lateness;
         self.drives.entry((follower.rack, drive)).or_default().note(operations, blocks, in_drive);
@@ -62,33 +77,44 @@ impl Pool {
         outward.or_default().note(operations, blocks, delays);
     }
 
-    /// Returns those that stand out: servers, then drives, then paths, and of each the gravest first.
+    /// Returns those that stand out.
     pub fn end_round(&mut self) -> Vec<Finding> {
         let mut findings = self.judge_servers_and_paths();
-        let totals = Vec::from_iter(self.drives.iter().map(|(&(rack, _), it)| (rack, it.total())));
+        let mut suspects = Vec::from_iter(self.drives.iter().filter(|(_, it)| it.is_often_late()));
+        suspects.sort_unstable_by_key(|&(&drive, _)| drive);
+        let peers = self.drives.iter().take_while(|_| !suspects.is_empty());
+        let totals = Vec::from_iter(peers.map(|(&(rack, _), it)| (rack, it.total())));
         let mut norms =
             [Bar::TwoThirds, Bar::NearlyWorst].map(|it| Norms::new(it, totals.iter().copied()));
-        for (&(rack, drive), series) in self.drives.iter().filter(|(_, it)| it.is_often_late()) {
+        for (&(rack, drive), series) in suspects {
             let found = norms
                 .iter_mut()
                 .filter_map(|it| judge(Limper::Drive(drive), series, it.outside(rack)));
             findings.extend(found.max_by_key(|it| it.is_lasting));
         }
-        findings.sort_by_key(|Finding { limper, evidence, .. }| {
-            let kind = match limper {
-                Limper::Server(_) => 0,
-                Limper::Drive(_) => 1,
-                Limper::Path { .. } => 2,
-            };
-            (kind, std::cmp::Reverse(evidence.gravity()))
-        });
-
         self.drives.retain(|_, series| series.begin_round());
         for servers in [&mut self.as_follower, &mut self.as_primary] {
             servers.values_mut().for_each(|paths| paths.retain(|_, series| series.begin_round()));
             servers.retain(|_, paths| !paths.is_empty());
         }
         findings
+    }
+
+    /// The drives most of whose writes take a time that the fastest third need for fewer than one in ten. They
+    /// are no limpers if they are so many that they are each other's norm.
+    pub fn slower_kind(&self) -> Option<(Vec<DriveId>, Duration)> {
+        let all =
+            self.drives.iter().filter(|it| it.1.is_steady()).map(|(key, it)| (key.1, it.total()));
+        let mut all = Vec::from_iter(all);
+        all.sort_by(|a, b| a.1.slowness().total_cmp(&b.1.slowness()));
+        let (_, usual) = all.get(all.len().checked_sub(1)? / 3)?;
+        // Beyond the first threshold, one more apart makes it about fourfold.
+        let clear = (0..THRESHOLDS.len()).find(|&it| usual.took_share(it) < 0.1)?;
+        let level = clear + usize::from(clear > 0);
+        let least = *THRESHOLDS.get(level)?;
+        let slow =
+            Vec::from_iter(all.iter().filter(|it| it.1.took_share(level) > 0.5).map(|it| it.0));
+        (!slow.is_empty()).then_some((slow, least))
     }
 
     fn judge_servers_and_paths(&self) -> Vec<Finding> {
@@ -136,7 +162,7 @@ impl Pool {
     /// Whether this server's own writes to two racks are slow enough to explain the finding.
     fn is_as_slow(&self, primary: &Host, finding: &Finding) -> bool {
         let Evidence { late_by, per_mille, .. } = finding.evidence;
-        let own = without_the_worst(&self.as_primary[primary], Counts::lateness).total();
+        let own = total_without_the_worst(&self.as_primary[primary], Counts::lateness);
         own.per_mille_late_by(late_by) > per_mille / ROUGHLY
     }
 
@@ -157,7 +183,9 @@ fn judge(limper: Limper, series: &Series, norm: Option<&Norm>) -> Option<Finding
 /// Those that stand out even without the one rack that says most against them.
 fn judge_servers(servers: &BTreeMap<Host, Paths>, norms: &mut Norms) -> BTreeMap<Host, Finding> {
     let verdict = |(&host, paths): (&Host, &Paths)| {
-        let series = without_the_worst(paths, Counts::lateness);
+        paths.values().any(|it| it.total().has_late()).then_some(())?;
+        let mut series = Series::default();
+        without_the_worst(paths, Counts::lateness).for_each(|it| series.add(it));
         let norm = series.is_often_late().then(|| norms.outside(host.rack))?;
         Some((host, judge(Limper::Server(host.server), &series, norm)?))
     };
@@ -166,18 +194,19 @@ fn judge_servers(servers: &BTreeMap<Host, Paths>, norms: &mut Norms) -> BTreeMap
 
 /// One limping primary makes the way to every other server look slow, which must not become the norm.
 fn norms(servers: &BTreeMap<Host, Paths>) -> Norms {
-    let usual = |paths| without_the_worst(paths, Counts::slowness).total();
+    let usual = |paths| total_without_the_worst(paths, Counts::slowness);
     Norms::new(Bar::NearlyWorst, servers.iter().map(|(host, paths)| (host.rack, usual(paths))))
 }
 
-/// The sum of all racks but the one whose absence lowers `gravity` most, unless that is the only one.
-fn without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> Series {
-    let totals: Vec<_> = paths.iter().map(|(&rack, series)| (rack, series.total())).collect();
-    let without = |rack| gravity(&totals.iter().filter(|it| it.0 != rack).map(|it| &it.1).sum());
-    let rests = paths.keys().map(|&rack| (rack, without(rack)));
+/// All racks' but the one whose absence lowers `gravity` most, unless that is the only one.
+fn without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> impl Iterator<Item = &Series> {
+    let all: Counts = paths.values().map(Series::total).sum();
+    let rests = paths.iter().map(|(&rack, it)| (rack, gravity(&all.without(&it.total()))));
     let worst = rests.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| paths.len() > 1);
-    let mut pooled = Series::default();
-    let others = paths.iter().filter(|&(&rack, _)| worst.is_none_or(|(it, _)| it != rack));
-    others.for_each(|(_, series)| pooled.add(series));
-    pooled
+    let others = paths.iter().filter(move |&(&rack, _)| worst.is_none_or(|(it, _)| it != rack));
+    others.map(|(_, series)| series)
+}
+
+fn total_without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> Counts {
+    without_the_worst(paths, gravity).map(Series::total).sum()
 }

@@ -18,7 +18,7 @@ const DROPS: u8 = 4;
 /// A drive can learn of its drop this long before the lateness of all is reported.
 const NOTICED_WITHIN: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Flaps {
     /// When each drive last said that it had been dropped, and how often, without those that are excused.
     drops: BTreeMap<DriveId, (Time, u8)>,

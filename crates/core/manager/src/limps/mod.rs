@@ -12,13 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{GroupRecord, RackId, ServerId};
+use holdfast_map::{GroupRecord, PoolId, RackId, ServerId};
 use holdfast_wire::control::Headroom;
 use holdfast_wire::lateness::LatenessReport;
 
 use self::congestion::Congestion;
 pub use self::evidence::Finding;
-use self::evidence::{Host, Pool};
+use self::evidence::Host;
+use self::evidence::Peers;
 use self::flaps::Flaps;
 use crate::fleet::View;
 use crate::mirror::{Limper, Mirror};
@@ -35,11 +36,14 @@ const ONE_BEHIND_IN: usize = 10;
 /// Whoever limps again within this time of a return has relapsed.
 const MEMORY: Duration = Duration::from_secs(600);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Limps {
-    pool: Pool,
     flaps: Flaps,
+    slower_kinds: BTreeMap<PoolId, (Vec<DriveId>, Duration)>,
+    /// Of the network or the servers' cores, and of the drives. Erratic drives must not hide a slow link, so
+    /// the second keeps only drives from being blamed, and anybody from being emptied.
     congestion: Congestion,
+    drives_congestion: Congestion,
     round_ends: Time,
     /// Of the last round, the gravest first.
     findings: Vec<Finding>,
@@ -50,6 +54,10 @@ pub struct Limps {
     /// For those in the notices, and those that have lately been.
     probations: BTreeMap<Limper, Probation>,
 }
+
+/// Only those of one pool are compared.
+#[derive(Default)]
+pub struct Timings(BTreeMap<PoolId, Peers>);
 
 #[derive(Clone, Copy)]
 pub struct Probation {
@@ -64,14 +72,21 @@ pub struct Probation {
 }
 
 impl Limps {
-    pub fn hear(&mut self, now: Time, map: &Mirror, from: ServerId, report: &LatenessReport) {
+    pub fn hear(
+        &mut self,
+        now: Time,
+        map: &Mirror,
+        timings: &mut Timings,
+        (from, report): (ServerId, &LatenessReport),
+    ) {
         let primary = Host { rack: report.rack, server: from };
         for &(drive, lateness) in &report.drives {
             let Some(record) = map.drives.get(&drive) else { continue };
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
-            self.congestion.hear(primary, follower, &lateness);
+            self.congestion.hear(primary, follower, lateness.operations, &lateness.on_the_way);
+            self.drives_congestion.hear(primary, follower, lateness.operations, &lateness.in_drive);
             if !self.is_congested() {
-                self.pool.add(primary, follower, drive, lateness);
+                timings.0.entry(*record.pool).or_default().add(primary, follower, drive, lateness);
             }
         }
         let own = report.dropped.iter().filter(|it| map.server_of(it.0) == Some(from));
@@ -86,20 +101,32 @@ impl Limps {
         self.congestion.is_on()
     }
 
+    /// The pool's drives that are much slower than its fastest, and how long most of their writes take at least.
+    pub fn slower_kind(&self, pool: PoolId) -> Option<(Vec<DriveId>, Duration)> {
+        self.slower_kinds.get(&pool).cloned()
+    }
+
     pub fn is_round_over(&self, now: Time) -> bool {
         now >= self.round_ends
     }
 
     /// Weighs the evidence. Nothing is read from the view's own `limps`.
-    pub fn end_round(&mut self, view: View) {
+    pub fn end_round(&mut self, view: View, timings: &mut Timings) {
         let View { now, map, .. } = view;
         let lasted = now - std::mem::replace(&mut self.round_ends, now + ROUND) + ROUND;
         self.congestion.end_round(now);
+        self.drives_congestion.end_round(now);
         if self.is_congested() {
+            timings.0.clear();
             return self.strike_round(now, lasted, map);
         }
-        self.findings = self.pool.end_round();
+        let slower = |(&pool, peers): (_, &Peers)| Some((pool, peers.slower_kind()?));
+        self.slower_kinds = timings.0.iter().filter_map(slower).collect();
+        self.findings = Vec::from_iter(timings.0.values_mut().flat_map(Peers::end_round));
+        self.findings.sort_by_key(Finding::rank);
         self.findings.extend(self.flaps.end_round(now, map));
+        let are_drives_full = self.drives_congestion.is_on();
+        self.findings.retain(|it| !(are_drives_full && matches!(it.limper, Limper::Drive(_))));
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
         self.probations.retain(|_, probation| now - probation.last_seen < MEMORY);
         for (&limper, notice) in &map.notices.limps {
@@ -114,6 +141,9 @@ impl Limps {
                 *probation = fresh;
             }
             probation.last_seen = now;
+            if are_drives_full {
+                probation.began = now.min(probation.began + lasted);
+            }
             if is_clean {
                 probation.gravity = Duration::ZERO;
             } else {
@@ -126,7 +156,7 @@ impl Limps {
 
     /// What was gathered until now is dropped, and the time counts neither for a probation nor against it.
     fn strike_round(&mut self, now: Time, lasted: Duration, map: &Mirror) {
-        (self.pool, self.findings, self.out_of_touch) = Default::default();
+        (self.findings, self.out_of_touch) = Default::default();
         self.flaps.excuse(now);
         let running = self.probations.iter_mut().filter(|it| map.notices.limps.contains_key(it.0));
         for (_, it) in running {

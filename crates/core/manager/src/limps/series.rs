@@ -14,6 +14,7 @@ use holdfast_wire::lateness::{Stage, THRESHOLDS};
 use crate::mirror::Evidence;
 
 pub const ROUNDS: usize = 12;
+const PAST: usize = ROUNDS - 1;
 /// A suspect must be late this many times as often as its peers,
 const FACTOR: f64 = 4.0;
 /// and late by some span this many times as often as its peers take even half that long. Otherwise
@@ -50,9 +51,16 @@ pub struct Counts {
     late: [u64; THRESHOLDS.len()],
 }
 
-/// The newest round first.
+/// A large fleet has over ten thousand, so a note touches only the present round, and a round's end one more.
 #[derive(Clone, Default)]
-pub struct Series([Counts; ROUNDS]);
+#[repr(C)]
+pub struct Series {
+    present: Counts,
+    /// The last round's place in the ring. Earlier ones follow it.
+    last: usize,
+    of_the_past: Counts,
+    past: [Counts; PAST],
+}
 
 /// Which of its peers a suspect is compared with.
 #[derive(Clone, Copy)]
@@ -85,11 +93,25 @@ impl Counts {
         self.late = from_fn(|level| self.late[level] + other.late[level]);
     }
 
+    /// `part` must be a part of it.
+    pub fn without(&self, part: &Self) -> Self {
+        Self {
+            operations: self.operations - part.operations,
+            blocks: self.blocks - part.blocks,
+            took: from_fn(|level| self.took[level] - part.took[level]),
+            late: from_fn(|level| self.late[level] - part.late[level]),
+        }
+    }
+
+    pub fn has_late(&self) -> bool {
+        self.late.iter().any(|&it| it > 0)
+    }
+
     fn share(&self, level: usize) -> f64 {
         self.late[level] as f64 / self.operations.max(1) as f64
     }
 
-    fn took_share(&self, level: usize) -> f64 {
+    pub fn took_share(&self, level: usize) -> f64 {
         self.took[level] as f64 / self.operations.max(1) as f64
     }
 
@@ -112,10 +134,10 @@ impl Counts {
     }
 }
 
-impl<'a> Sum<&'a Self> for Counts {
-    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+impl Sum for Counts {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         let mut total = Self::default();
-        parts.for_each(|part| total.add(part));
+        parts.for_each(|part| total.add(&part));
         total
     }
 }
@@ -124,37 +146,49 @@ impl Series {
     pub fn note(&mut self, operations: u32, blocks: u32, stage: Stage) {
         let (operations, blocks) = (operations.into(), blocks.into());
         let (took, late) = (stage.took.map(u64::from), stage.late.map(u64::from));
-        self.0[0].add(&Counts { operations, blocks, took, late });
+        self.present.add(&Counts { operations, blocks, took, late });
+    }
+
+    /// The newest first.
+    fn rounds(&self) -> impl Iterator<Item = &Counts> {
+        [&self.present].into_iter().chain(&self.past[self.last..]).chain(&self.past[..self.last])
     }
 
     pub fn add(&mut self, other: &Self) {
-        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| own.add(other));
+        self.present.add(&other.present);
+        self.of_the_past.add(&other.of_the_past);
+        for (age, round) in other.rounds().skip(1).enumerate() {
+            self.past[(self.last + age) % PAST].add(round);
+        }
     }
 
     /// Says whether any evidence is left.
     pub fn begin_round(&mut self) -> bool {
-        self.0.rotate_right(1);
-        self.0[0] = Counts::default();
-        self.0.iter().any(|round| !round.is_empty())
+        self.last = (self.last + PAST - 1) % PAST;
+        self.of_the_past = self.total().without(&self.past[self.last]);
+        self.past[self.last] = std::mem::take(&mut self.present);
+        !self.of_the_past.is_empty()
     }
 
     /// Whether it covers enough rounds to convict on.
     pub fn is_steady(&self) -> bool {
-        self.0.iter().filter(|round| !round.is_empty()).count() >= DOUBTFUL_ROUNDS
+        self.rounds().filter(|round| !round.is_empty()).count() >= DOUBTFUL_ROUNDS
     }
 
     pub fn total(&self) -> Counts {
-        self.0.iter().sum()
+        [self.present, self.of_the_past].into_iter().sum()
     }
 
     /// Whether it would stand out among faultless peers. Nearly all are spared a comparison by this.
     pub fn is_often_late(&self) -> bool {
-        (0..THRESHOLDS.len()).any(|level| self.bad_rounds(ROUNDS, level, 0.0) >= DOUBTFUL_ROUNDS)
+        let total = self.total();
+        let mut levels = (0..THRESHOLDS.len()).filter(|&level| total.late[level] > 0);
+        levels.any(|level| self.bad_rounds(ROUNDS, level, 0.0) >= DOUBTFUL_ROUNDS)
     }
 
     /// Of the `newest` rounds, those in which more than the `usual` share was late by this level's threshold.
     fn bad_rounds(&self, newest: usize, level: usize, usual: f64) -> usize {
-        let shares = self.0[..newest].iter().map(|round| round.share(level));
+        let shares = self.rounds().take(newest).map(|round| round.share(level));
         let bad = shares.filter(|&share| share > usual.max(HARMLESS_SHARES[level]));
         bad.map(|share| 1 + usize::from(share > GRAVE_SHARE)).sum()
     }

@@ -18,6 +18,7 @@ use crate::api::{CallId, Error, ErrorKind, Request, Response};
 use crate::decide::quorum::Quorum;
 use crate::decide::volumes;
 use crate::etcd::Revision;
+use crate::mirror::Mirror;
 
 /// Managers that run have testified long before this, and the caller then tries another.
 const LONGEST_UNDECIDED: Duration = Duration::from_secs(1);
@@ -59,14 +60,16 @@ impl Answers {
 }
 
 /// These say nothing about any volume, and an operator needs them most when managers are missing.
-fn needs_no_majority(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Status { .. }
-            | Request::ShowRevision
-            | Request::ConfirmMap
-            | Request::GiveUpManagers
-    )
+/// And nobody can testify to a map without groups.
+fn needs_no_majority(map: &Mirror, request: &Request) -> bool {
+    (map.groups.is_empty() && request.founds_a_pool())
+        || matches!(
+            request,
+            Request::Status { .. }
+                | Request::ShowRevision
+                | Request::ConfirmMap
+                | Request::GiveUpManagers
+        )
 }
 
 fn no_majority(consequence: &str) -> Error {
@@ -80,7 +83,7 @@ impl Manager {
     pub(super) fn decide_once_vouched_for(&mut self, now: Time, call: Call) {
         // An intruder must be shut out now, and no map makes that wrong.
         let is_urgent = matches!(call.request, Request::Revoke { .. });
-        if is_urgent || needs_no_majority(&call.request) || self.is_most_by_itself() {
+        if is_urgent || needs_no_majority(&self.map, &call.request) || self.is_most_by_itself() {
             self.take_up(now, call);
         } else if self.answers.undecided.len() < MOST_UNDECIDED {
             self.answers.undecided.push_back((self.testimonies.call_for(now), call));
@@ -117,7 +120,7 @@ impl Manager {
         response: Result<Response, Error>,
     ) {
         match response {
-            Ok(response) if !needs_no_majority(&call.request) => {
+            Ok(response) if !needs_no_majority(&self.map, &call.request) => {
                 let to_note = call.revision_to_note(&self.map).unwrap_or(0);
                 self.seek_note_of(to_note, Quorum::Write);
                 self.answers.decided.push_back(Decided {

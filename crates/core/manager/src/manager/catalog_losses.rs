@@ -44,7 +44,7 @@ impl Manager {
             let map = &self.map;
             let loss = self.catalog_losses.0.entry(group).or_insert_with(|| {
                 tracing::warn!(%group, "its catalog has lost a block, so its records are saved again");
-                let keys = map.saved_in(group).into_iter();
+                let keys = map.saved_in(&[group]).into_iter();
                 let unsaved = keys.filter_map(|key| Some((key.subject()?, key))).collect();
                 CatalogLoss { blocks: blocks.clone(), revision: map.revision, unsaved }
             });

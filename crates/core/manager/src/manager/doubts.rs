@@ -301,6 +301,7 @@ impl Manager {
         // What was learned under another map says nothing about this one.
         self.fleet.served_in.clear();
         self.announcements.forget();
+        self.attention = Default::default();
         (self.noting, self.catalog_losses, self.reconciliations) = Default::default();
         for (_, shard, enrolment) in std::mem::take(&mut self.confirmation.enrolments).into_values()
         {

@@ -46,6 +46,6 @@ fn a_manager_refuses_a_bad_edit_and_says_so() {
     let job = Job::PostDelete(Default::default());
     manager.submit(Time(0), Task { job, deadline: Time(1), current: true, place: None }, edit);
     assert_eq!(manager.session.tasks_held(), 0);
-    let status = manager.diagnose(manager.view(Time(0)), false);
+    let status = manager.status(Time(0));
     assert!(status.problems.iter().any(|it| it.what.contains("the release fell")));
 }

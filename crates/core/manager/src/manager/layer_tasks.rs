@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::{Grant, ShardId};
-use holdfast_wire::control::{Cover, DriveReport, LayerMerge, LayerTask};
+use holdfast_wire::control::{CopyReport, Cover, DriveReport, LayerMerge, LayerTask};
 
 use super::{Job, Manager};
 use crate::decide::layers;
@@ -42,9 +42,14 @@ impl Manager {
 
     /// A merge that waits for a block which cannot be read may go on once that has been rewritten.
     /// Until then it gives way to the group's other merges, which are offered in turn.
-    pub(super) fn offer_covers(&mut self, now: Time, shard: ShardId, bay: &DriveReport) {
-        for group in bay.copies.iter().filter(|it| !it.failed_readers.is_empty()).map(|it| it.group)
-        {
+    pub(super) fn offer_covers(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        bay: &DriveReport,
+        copies: &[&CopyReport],
+    ) {
+        for group in copies.iter().filter(|it| !it.failed_readers.is_empty()).map(|it| it.group) {
             let merges = Vec::from_iter(self.owed(group, true));
             let turn = shuffle(group.0.into(), now.0) as usize % merges.len().max(1);
             let orders = self.orders.entry(shard).or_default();

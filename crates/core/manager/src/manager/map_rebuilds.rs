@@ -213,7 +213,7 @@ impl Manager {
 
     /// Gives the map once the survey has finished.
     fn go_on_surveying(&mut self, now: Time, survey: &mut Survey) -> Option<Recovered> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+        let view = View::new(now, &self.map, &self.fleet);
         if survey.is_finished() {
             let recovered = Recovered::new(view, survey);
             self.map_rebuilds.findings = Some(recovered.findings(&self.config));

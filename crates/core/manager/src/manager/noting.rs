@@ -8,6 +8,7 @@
 //! version of this map that is at least as new. No map that lacks it can then be confirmed. And those
 //! drives obey no map that lacks it, so if they are a read quorum, no fork can have anything noted.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
@@ -15,16 +16,17 @@ use holdfast_map::{MapVersion, ServerId};
 use rustc_hash::FxHashMap;
 
 use super::Manager;
+use super::rounds::{self, Rounds};
 use crate::decide::quorum::{self, Ladder, Quorum};
 use crate::etcd::Revision;
-use crate::mirror::{Key, Mirror, shuffle};
+use crate::mirror::{Key, Mirror};
 
 /// A drive that has nothing else to write can take 100 ms over it.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(120);
-/// With more drives than this, one server in [`SPARED`] can nearly always be done without. Those are
-/// asked only if the others have not been enough.
+/// A count looks only at the few revisions that drives have noted last.
+const COUNT_PERIOD: Duration = Duration::from_millis(1);
+/// With more drives than this, they are asked in [rounds](super::rounds).
 const MOST_ASKED_AT_FIRST: usize = 1024;
-const SPARED: u64 = 3;
 
 #[derive(Default)]
 pub struct Noting {
@@ -34,6 +36,7 @@ pub struct Noting {
     ladders: (Vec<Ladder>, Option<[Revision; 2]>),
     /// By [`Quorum`].
     marks: [Marks; 2],
+    rounds: Rounds,
     asked_at: Time,
     counted_at: Time,
     has_news: bool,
@@ -98,8 +101,9 @@ impl Noting {
 
 impl Manager {
     /// A version that the mirror lacks is a fork's, or answers another manager's question.
-    pub(super) fn handle_noted(&mut self, drive: DriveId, version: MapVersion) {
+    pub(super) fn handle_noted(&mut self, now: Time, drive: DriveId, version: MapVersion) {
         if self.map.versions.contains(version) {
+            self.noting.rounds.hear_answer(now);
             self.noting.hear(drive, version.revision);
         }
     }
@@ -113,19 +117,32 @@ impl Manager {
 
     pub(super) fn noting_wake_at(&self) -> Option<Time> {
         let is_waiting = self.session.has_map() && self.noting.awaited().is_some();
-        let count_at = self.noting.has_news.then(|| self.noting.counted_at + self.count_period());
+        let count_at = self
+            .noting
+            .has_news
+            .then(|| self.noting.counted_at + self.count_period().min(COUNT_PERIOD));
         is_waiting.then(|| count_at.into_iter().fold(self.next_round_at(), Time::min))
     }
 
     /// A round does not wait for the last, since a drive notes all that it has been told in one write.
     fn next_round_at(&self) -> Time {
-        self.noting.asked_at
-            + if self.is_asking_again() { ASK_AGAIN_AFTER } else { self.count_period() * 2 }
+        let pause = if self.is_asking_again() { ASK_AGAIN_AFTER } else { self.count_period() * 2 };
+        match self.map.drives.len() <= MOST_ASKED_AT_FIRST || self.is_asking_again() {
+            true => self.noting.asked_at + pause,
+            false => self.noting.rounds.next_at(self.entropy),
+        }
     }
 
     /// Whether the drives have already been asked for all that is awaited.
     fn is_asking_again(&self) -> bool {
         self.noting.marks.iter().all(|it| it.wanted <= it.asked.max(it.complete))
+    }
+
+    fn servers_to_ask(&self, now: Time) -> BTreeSet<ServerId> {
+        let noted = |drive| self.noting.by_drive.get(drive).copied().unwrap_or(0);
+        let drives = self.map.drives.iter().filter(|it| !self.map.notices.removed.contains(it.0));
+        let is_running = |server| self.view(now).bays(server).next().is_some();
+        rounds::whose_turn(drives.map(|(id, it)| (it.shard.server, noted(id))), is_running)
     }
 
     /// Says whether more has been noted.
@@ -138,12 +155,16 @@ impl Manager {
             self.noting.has_news || self.noting.marks.iter().any(|it| it.complete < it.asked);
         let is_more_noted = must_count && self.noting.count(&self.map);
         (self.noting.counted_at, self.noting.has_news) = (now, false);
+        if is_more_noted {
+            self.noting.rounds.complete(now);
+        }
         if let Some(wanted) = self.noting.awaited().filter(|_| now >= self.next_round_at()) {
             let asks_all = self.is_asking_again() || self.map.drives.len() <= MOST_ASKED_AT_FIRST;
             self.noting.marks.iter_mut().for_each(|it| it.asked = it.wanted);
             self.noting.asked_at = now;
-            let is_asked =
-                |server: ServerId| asks_all || !shuffle(server.0, now.0).is_multiple_of(SPARED);
+            self.noting.rounds.begin(now);
+            let some = (!asks_all).then(|| self.servers_to_ask(now));
+            let is_asked = |server| some.as_ref().is_none_or(|it| it.contains(&server));
             for (&id, drive) in self.map.drives.iter().filter(|it| is_asked(it.1.shard.server)) {
                 let has_noted = self.noting.by_drive.get(&id) >= Some(&wanted);
                 if !has_noted && !self.map.notices.removed.contains(&id) {

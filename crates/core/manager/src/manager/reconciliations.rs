@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, Time, VolumeId};
+use holdfast_wire::control::CopyReport;
 
 use super::{Manager, PendingOrders};
 use crate::decide::layers;
@@ -25,6 +26,12 @@ struct Reconciliation {
 }
 
 impl Reconciliations {
+    pub fn unanswered_among(&self, copies: &[&CopyReport]) -> impl Iterator<Item = GroupId> {
+        let is_unanswered =
+            |id: &GroupId| self.0.get(id).is_some_and(|it| !it.unanswered.is_empty());
+        copies.iter().map(|it| it.group).filter(is_unanswered)
+    }
+
     pub fn note_answer(&mut self, group: GroupId, volume: VolumeId) {
         if let Some(it) = self.0.get_mut(&group) {
             it.unanswered.remove(&volume);

@@ -1,7 +1,7 @@
 //! Compares each report with the map, and sends its author whatever it lacks.
 //!
 //! Invariant: every push can be lost, because the next report shows the gap. The work is in
-//! proportion to the report, never to the cluster.
+//! proportion to the report and to what needs [attention](super::attention), never to the cluster.
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ShardId, Start};
@@ -10,6 +10,7 @@ use holdfast_wire::control::{
     CopyReport, CopyState, DriveReport, DriveState, Headroom, Report, Stall, VolumeReport,
 };
 
+use super::attention::{self, Focus};
 use super::doubts::Evidence;
 use super::quotas::Topic;
 use super::{Job, Manager, PendingOrders};
@@ -43,15 +44,19 @@ impl Manager {
         }
         report.drives.iter().for_each(|bay| self.handle_marks(&bay.marks));
         let was_hearing = self.fleet.is_hearing(now, shard);
-        let Some(report) = self.fleet.hear_shard(now, shard, report) else { return };
+        let told = |bay: &DriveReport| Vec::from_iter(bay.copies.iter().map(|it| it.group));
+        let changed = report.sequel.follows.map(|_| Vec::from_iter(report.drives.iter().map(told)));
+        let Some(report) = self.fleet.hear_shard(now, shard, report) else {
+            return self.send(Endpoint::Shard(shard), Message::ping(now));
+        };
         if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut is_behind = false;
-            for bay in &report.drives {
+            for (position, bay) in report.drives.iter().enumerate() {
                 let Some(drive) = bay.drive else { continue };
-                self.check_drive(now, drive, bay, &mut orders);
+                let changed = changed.as_ref().map(|it| &it[position][..]);
+                self.check_bay(now, (shard, drive, bay), changed, &mut orders);
                 self.check_catalogs(shard, drive, bay);
-                self.offer_covers(now, shard, bay);
                 if bay.state == DriveState::Up && !self.map.drives.contains_key(&drive) {
                     self.orders.entry(shard).or_default().unknown_drives.insert(drive);
                 }
@@ -81,7 +86,33 @@ impl Manager {
         for news in self.fleet.sightings.hear(now, &report) {
             self.send(Endpoint::Shard(shard), Message::FromManager(news));
         }
-        for (drive, group) in self.unsettled_copies(&report) {
+        self.date_reports(now, shard);
+    }
+
+    /// `changed` are the copies that the report has told of, unless it was whole.
+    fn check_bay(
+        &mut self,
+        now: Time,
+        (shard, drive, bay): (ShardId, DriveId, &DriveReport),
+        changed: Option<&[GroupId]>,
+        orders: &mut PendingOrders,
+    ) {
+        // An announcement is offered on the strength of all the drive's routes.
+        let is_ordinary = attention::is_ordinary(&self.map, drive, bay)
+            && self.session.is_usable(now)
+            && self.announcement_owed_to(drive).is_none();
+        let focus = self.attention.take(drive, changed).filter(|_| is_ordinary);
+        let copies = copies_within(bay, focus.as_ref());
+        self.copies_checked += copies.len() as u64;
+        let lacking = self.routes_lacking(drive, bay, focus.as_ref());
+        orders.routes.extend(&lacking);
+        self.check_drive(now, drive, (bay, &copies), orders);
+        self.offer_covers(now, shard, bay, &copies);
+        if is_ordinary {
+            let owed = lacking.into_iter().chain(self.reconciliations.unanswered_among(&copies));
+            self.attention.keep(&self.map, drive, &copies, owed);
+        }
+        for group in self.unsettled_among(&copies) {
             self.verify_for_surplus(now, drive, group);
             if let Some(group) = self.map.groups.get(&group)
                 && erasure::may_release_delta(self.view(now), group, drive)
@@ -89,29 +120,25 @@ impl Manager {
                 self.orders.entry(shard).or_default().releases.insert((
                     drive,
                     group.id,
-                    group.config,
+                    group.edition(),
                 ));
             }
         }
-        self.date_reports(now, shard);
     }
 
     fn check_drive(
         &mut self,
         now: Time,
         drive: DriveId,
-        report: &DriveReport,
+        (report, copies): (&DriveReport, &[&CopyReport]),
         orders: &mut PendingOrders,
     ) {
         if !matches!(report.state, DriveState::Failed(_)) {
             self.note_agreement(drive, report.map_versions);
         }
-        orders.routes.extend(self.routes_lacking(drive, report));
         self.offer_announcement(drive, orders);
-        let is_noted = self.map.is_in_maintenance(drive)
-            || self.map.is_limping(drive)
-            || self.map.ends_a_slow_path(drive);
-        for copy in &report.copies {
+        let is_noted = self.map.is_noted(drive);
+        for &copy in copies {
             // Such a copy has been in a later config than its route's, and any copy in a first.
             let beyond = copy.state == CopyState::Stalled(Stall::MapWentBackwards);
             let known = copy.route.0.saturating_add(beyond.into()).max(1);
@@ -128,8 +155,8 @@ impl Manager {
             if let Some(let_go) = erasure::as_let_go(copy) {
                 let group = self.map.groups.get(&copy.group);
                 match group.filter(|it| erasure::may_release(self.view(now), it, drive, let_go)) {
-                    Some(group) => orders.releases.extend([(drive, group.id, group.config)]),
-                    None => self.upkeep.agenda.add(copy.group, false),
+                    Some(group) => orders.releases.extend([(drive, group.id, group.edition())]),
+                    None => self.upkeep.agenda.add(copy.group, summary.freshness.0, false),
                 }
                 continue;
             }
@@ -153,22 +180,19 @@ impl Manager {
             let may_wait =
                 copy.is_damaged && self.map.groups.get(&copy.group).is_some_and(has_let_go);
             if stalled || is_noted || may_wait || !summary.is_regular {
-                self.upkeep.agenda.add(copy.group, stalled);
+                self.upkeep.agenda.add(copy.group, summary.freshness.0, stalled);
             }
         }
     }
 
     /// Those that are surplus, or whose groups may have one that is.
-    fn unsettled_copies(&self, report: &Report) -> Vec<(DriveId, GroupId)> {
-        let bays = report.drives.iter().filter(|_| self.session.has_map());
-        (bays.flat_map(|bay| bay.copies.iter().filter_map(|copy| Some((bay.drive?, copy)))))
-            .filter(|(_, it)| {
-                !self.map.summary(it.group).is_regular
-                    || erasure::as_let_go(it).is_some()
-                    || erasure::tells_of_a_delta(it)
-            })
-            .map(|(drive, copy)| (drive, copy.group))
-            .collect()
+    fn unsettled_among(&self, copies: &[&CopyReport]) -> Vec<GroupId> {
+        let is_unsettled = |it: &&&CopyReport| {
+            !self.map.summary(it.group).is_regular
+                || erasure::as_let_go(it).is_some()
+                || erasure::tells_of_a_delta(it)
+        };
+        copies.iter().filter(is_unsettled).map(|copy| copy.group).collect()
     }
 
     /// Any copy's report may be the last that a surplus one was waiting for.
@@ -195,18 +219,26 @@ impl Manager {
         &self,
         drive: DriveId,
         report: &DriveReport,
-    ) -> impl Iterator<Item = GroupId> {
+        focus: Option<&Focus>,
+    ) -> Vec<GroupId> {
         let is_unknown =
             |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group).is_err();
         let is_named =
             move |group: &GroupRecord| group.lists(drive) || group.names_as_overruled(drive);
-        let is_stranger = move |it: &CopyReport| {
+        let is_stranger = |it: &CopyReport| {
             matches!(it.state, CopyState::LetGo { .. })
                 && self.map.groups.get(&it.group).is_none_or(|group| !is_named(group))
         };
-        let old = report.copies.iter().filter(|it| it.route < self.map.summary(it.group).freshness);
-        let old = old.filter(move |it| !is_stranger(it));
-        self.map.groups_listing(drive).filter(is_unknown).chain(old.map(|it| it.group))
+        let copies = copies_within(report, focus).into_iter();
+        let old = copies.filter(|it| it.route < self.map.summary(it.group).freshness);
+        let old = old.filter(|it| !is_stranger(it)).map(|it| it.group);
+        let is_listed = |id: &GroupId| self.map.groups.get(id).is_some_and(|it| it.lists(drive));
+        match focus {
+            None => self.map.groups_listing(drive).filter(is_unknown).chain(old).collect(),
+            Some(it) => {
+                it.iter().copied().filter(is_unknown).filter(is_listed).chain(old).collect()
+            }
+        }
     }
 
     pub(super) fn handle_lane_report(
@@ -247,7 +279,9 @@ impl Manager {
             );
         }
         self.newcomers.hear(now, lane.gateway);
-        self.fleet.hear_lane(now, &self.map, lane, report);
+        if self.fleet.hear_lane(now, &self.map, lane, report).is_none() {
+            self.send(Endpoint::Lane(lane), Message::ping(now));
+        }
     }
 
     /// What the lane has done that the volume's record does not yet say.
@@ -275,4 +309,10 @@ impl Manager {
             self.begin(now, Job::Grant(lane));
         }
     }
+}
+
+fn copies_within<'a>(bay: &'a DriveReport, focus: Option<&Focus>) -> Vec<&'a CopyReport> {
+    let Some(focus) = focus else { return bay.copies.iter().collect() };
+    let find = |group| bay.copies.binary_search_by_key(group, |it| it.group).ok();
+    focus.iter().filter_map(find).map(|position| &bay.copies[position]).collect()
 }

@@ -45,6 +45,8 @@ pub struct Saves {
     /// Those that went with an accepted loss, and the map's revision then. A swap can fail, so each is planned
     /// again until a later version has been saved.
     pub owed: BTreeMap<Subject, (Key, Revision)>,
+    /// Whether that has included the losses from before this manager's start.
+    has_recalled_losses: bool,
 }
 
 struct Save {
@@ -273,12 +275,17 @@ impl Manager {
         }
     }
 
-    pub(super) fn owe_the_records_of(&mut self, group: GroupId) {
-        let (keys, revision) = (self.map.saved_in(group).into_iter(), self.map.revision);
+    pub(super) fn owe_the_records_of(&mut self, groups: &[GroupId]) {
+        let (keys, revision) = (self.map.saved_in(groups).into_iter(), self.map.revision);
         self.saves.owed.extend(keys.filter_map(|key| Some((key.subject()?, (key, revision)))));
     }
 
     pub(super) fn plan_refreshes(&mut self) -> Vec<Edit> {
+        // The map does not say whether earlier managers finished saving those records.
+        if !std::mem::replace(&mut self.saves.has_recalled_losses, true) {
+            let restarted = self.map.groups.values().filter(|group| group.history_from > 1);
+            self.owe_the_records_of(&Vec::from_iter(restarted.map(|group| group.id)));
+        }
         let Saves { to_refresh, owed, .. } = &mut self.saves;
         if to_refresh.is_empty() {
             owed.retain(|it, (key, _)| self.map.has(*key) || self.map.intents.contains_key(it));

@@ -1,48 +1,67 @@
-//! Calls for `status`, which alone looks at the whole map.
+//! What `status` needs to know beside the map and the reports.
 //!
-//! Invariant: those that wait together share one look, and it is not begun in the midst of a failover.
+//! Invariant: gathering it takes no look at the whole fleet while the map is current.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use holdfast_block::Time;
 
 use super::Manager;
-use crate::api::{CallId, Response};
+use super::announcements::Holds;
+use super::upgrades::{self, Process};
+use crate::api::{Failover, Problem, Status};
 use crate::fleet::View;
+use crate::mirror::Refusal;
+use crate::{Config, diagnosis};
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
-
-#[derive(Default)]
-pub struct Statuses {
-    /// Each with when its reports must have been written, and whether the map has been found current for it.
-    waiting: Vec<(CallId, Option<Time>, bool)>,
-    put_off_at: Time,
-}
-
-impl Statuses {
-    pub fn add(&mut self, id: CallId, since: Option<Time>, is_current: bool) {
-        self.waiting.push((id, since, is_current));
-    }
-
-    pub fn wake_at(&self) -> Option<Time> {
-        (!self.waiting.is_empty()).then(|| self.put_off_at + ASK_AGAIN_AFTER)
-    }
+pub struct Circumstances {
+    /// Why the map is not known to be current.
+    hindrance: Option<Problem>,
+    holds: Holds,
+    refusal: Option<Refusal>,
+    flaw: Option<Problem>,
+    last_failover: Option<Failover>,
+    managers: Vec<Process>,
 }
 
 impl Manager {
-    pub(super) fn answer_statuses(&mut self, now: Time) {
-        if self.is_failing_over(now) {
-            self.statuses.put_off_at = now;
-            return;
+    /// From the reports at hand, which may be a few seconds old. It is for tests: it looks at the whole fleet.
+    pub fn status(&self, now: Time) -> Status {
+        self.circumstances(now, self.session.is_usable(now)).diagnose(self.view(now), &self.config)
+    }
+
+    pub(super) fn circumstances(&self, now: Time, is_current: bool) -> Circumstances {
+        Circumstances {
+            hindrance: (!is_current).then(|| self.why_not_current(now)),
+            holds: self.holds(now),
+            refusal: self.session.refusal().cloned(),
+            flaw: self.flaws.problem(now),
+            last_failover: self.failovers.last(now),
+            managers: self.manager_processes(now),
         }
-        let mut waiting = std::mem::take(&mut self.statuses.waiting);
-        waiting.sort_unstable_by_key(|&(_, since, is_current)| (since, is_current));
-        for alike in waiting.chunk_by(|a, b| (a.1, a.2) == (b.1, b.2)) {
-            let (_, since, is_current) = alike[0];
-            let view = View { since, ..self.view(now) };
-            let status = Box::new(self.diagnose(view, is_current && self.session.has_map()));
-            self.responses
-                .extend(alike.iter().map(|it| (it.0, Ok(Response::Status(status.clone())))));
+    }
+}
+
+impl Circumstances {
+    pub fn diagnose(self, view: View, config: &Config) -> Status {
+        let Self { hindrance, holds, refusal, flaw, last_failover, managers } = self;
+        let mut status =
+            diagnosis::status(view, config, (hindrance, holds.problem(view)), refusal.as_ref());
+        if let Some(problem) = flaw {
+            status.problems.push(problem);
+            status.healthy = false;
+        }
+        let mut builds = BTreeMap::new();
+        let processes = managers.into_iter().chain(upgrades::servers_and_gateways(view));
+        for build in processes.filter_map(|(.., up, it)| it.filter(|_| up)) {
+            *builds.entry(build.to_string()).or_default() += 1;
+        }
+        Status {
+            last_failover,
+            active_release: view.map.decided_release().number(),
+            builds,
+            map_outdated: refusal.is_some_and(|it| it.is_of_an_old_map()),
+            ..status
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::mirror::{Edit, Record, Saving};
 const MOST_NAMED: usize = 5;
 
 /// Its role, its name, whether it is up, and what it last ran.
-type Process = (&'static str, String, bool, Option<Build>);
+pub type Process = (&'static str, String, bool, Option<Build>);
 
 impl Manager {
     /// What the peer of a new connection runs. Call it before passing on any of its messages.
@@ -68,9 +68,12 @@ impl Manager {
         is_refused
     }
 
-    /// All but those that an operator has removed.
     fn processes(&self, view: View) -> Vec<Process> {
-        let (map, builds) = (view.map, &view.fleet.builds);
+        [self.manager_processes(view.now), servers_and_gateways(view)].concat()
+    }
+
+    pub(super) fn manager_processes(&self, now: Time) -> Vec<Process> {
+        let builds = &self.fleet.builds;
         let others = BTreeSet::from_iter(self.testimonies.others());
         let managers = (0..=others.len()).map(|index| {
             let (id, name) = (ManagerId(index as u16), index.to_string());
@@ -80,30 +83,11 @@ impl Manager {
             (
                 "manager",
                 name,
-                self.has_testified_lately(index, view.now),
+                self.has_testified_lately(index, now),
                 builds.of(Endpoint::Manager(id)),
             )
         });
-        let heard = BTreeSet::from_iter(view.reports().map(|(shard, _)| shard.server));
-        let drives = map.drives.iter().filter(|(id, _)| !map.notices.removed.contains(id));
-        let servers = BTreeMap::from_iter(drives.map(|(_, it)| (&it.server, it.shard.server)));
-        let servers = servers.into_iter().map(|(name, server)| {
-            let build = builds.of(Endpoint::Shard(ShardId { server, index: 0 }));
-            ("server", name.clone(), heard.contains(&server), build)
-        });
-        let gateways = map.present_gateways().map(|it| {
-            let build = builds.of(Endpoint::Lane(LaneId { gateway: it.id(), index: 0 }));
-            ("gateway", it.info.name.clone(), gateways::is_up(view, it), build)
-        });
-        managers.chain(servers).chain(gateways).collect()
-    }
-
-    pub(super) fn count_builds(&self, view: View) -> BTreeMap<String, usize> {
-        let mut counts = BTreeMap::new();
-        for build in self.processes(view).into_iter().filter_map(|(.., up, it)| it.filter(|_| up)) {
-            *counts.entry(build.to_string()).or_default() += 1;
-        }
-        counts
+        managers.collect()
     }
 
     pub(super) fn upgrade_status(&self, view: View) -> UpgradeStatus {
@@ -123,7 +107,7 @@ impl Manager {
         UpgradeStatus { active_release: active.number(), newest_release, awaited, processes }
     }
 
-    /// For the swap that founds a cluster's first groups: the newest release that all its known processes
+    /// For the swap that founds a cluster's first groups, or its first pool: the newest release that all its known processes
     /// speak. It holds no data yet, so an older process that comes later loses nothing by being refused.
     pub(super) fn first_release(&self, view: View) -> Option<Edit> {
         let releases = view.fleet.builds.all().map(|it| it.release);
@@ -164,4 +148,21 @@ fn awaited(processes: &[ProcessBuild], release: u8) -> Vec<String> {
         .filter(|it| !is_ready(it))
         .map(|it| format!("{} {}", it.role, it.name))
         .collect()
+}
+
+/// All but those that an operator has removed.
+pub fn servers_and_gateways(view: View) -> Vec<Process> {
+    let (map, builds) = (view.map, &view.fleet.builds);
+    let heard = BTreeSet::from_iter(view.reports().map(|(shard, _)| shard.server));
+    let drives = map.drives.iter().filter(|(id, _)| !map.notices.removed.contains(id));
+    let servers = BTreeMap::from_iter(drives.map(|(_, it)| (&it.server, it.shard.server)));
+    let servers = servers.into_iter().map(|(name, server)| {
+        let build = builds.of(Endpoint::Shard(ShardId { server, index: 0 }));
+        ("server", name.clone(), heard.contains(&server), build)
+    });
+    let gateways = map.present_gateways().map(|it| {
+        let build = builds.of(Endpoint::Lane(LaneId { gateway: it.id(), index: 0 }));
+        ("gateway", it.info.name.clone(), gateways::is_up(view, it), build)
+    });
+    servers.chain(gateways).collect()
 }

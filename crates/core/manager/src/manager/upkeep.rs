@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
-use holdfast_map::{COPIES, GroupRecord};
-use holdfast_wire::control::Headroom;
+use holdfast_map::{COPIES, GroupRecord, PoolId};
+use holdfast_wire::control::{DriveState, Headroom};
 
 use super::absorptions::Absorptions;
 use super::agenda::Agenda;
@@ -18,10 +18,10 @@ use super::scheduler::Scheduler;
 use super::sweeper::Sweeper;
 use super::{Job, Manager, Task};
 use crate::api::{DriveCondition, Duty};
-use crate::decide::balance::{self, Need};
+use crate::decide::balance::Need;
 use crate::decide::founding::Plan;
 use crate::decide::standbys::Candidates;
-use crate::decide::{elections, erasure, limps, notices, placement, rebuild};
+use crate::decide::{advice, elections, erasure, limps, notices, placement, pools, rebuild};
 use crate::etcd::{Priority, Revision};
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Mirror, Record, is_elective, shuffle};
@@ -41,6 +41,7 @@ pub struct Upkeep {
     pub agenda: Agenda,
     pub pace: Pace,
     review_at: Time,
+    repeat_at: Time,
     /// The groups that the last review would have given a new member, each with its config then.
     growing: BTreeMap<GroupId, u32>,
     /// The group whose standbys are looked at next, and when.
@@ -49,17 +50,24 @@ pub struct Upkeep {
     election_at: Time,
     /// The revision of the electorate, and when that was first seen.
     elected: (Revision, Time),
-    survey_at: Time,
-    drive_added_at: Time,
-    /// Once begun, founding goes on until there are enough groups.
-    founding: Option<Founding>,
-    /// Since when every survey has found the cluster uneven.
-    uneven_since: Option<Time>,
+    started_at: Time,
+    /// Each that has drives.
+    pools: BTreeMap<PoolId, Growth>,
     absorptions: Absorptions,
     pub leftovers: LeftoverChecks,
     pub sweeper: Sweeper,
     scheduler: Scheduler,
     under_way: usize,
+}
+
+/// No pool waits for another to settle.
+struct Growth {
+    survey_at: Time,
+    drive_added_at: Time,
+    /// Once begun, founding goes on until there are enough groups.
+    founding: Option<Founding>,
+    /// Since when every survey has found the pool uneven.
+    uneven_since: Option<Time>,
 }
 
 struct Founding {
@@ -68,6 +76,12 @@ struct Founding {
     /// When so many were last up.
     complete_at: Time,
     plan: Plan,
+}
+
+impl Growth {
+    fn quiet_for(&self, view: View) -> Duration {
+        (view.now - self.drive_added_at).min(view.listened_for())
+    }
 }
 
 impl Founding {
@@ -82,15 +96,14 @@ impl Upkeep {
             agenda: Agenda::default(),
             pace: Pace::new(now),
             review_at: now,
+            repeat_at: now,
             growing: BTreeMap::new(),
             next_standbys: (GroupId(0), now),
             limps_at: now,
             election_at: now,
             elected: (0, now),
-            survey_at: now,
-            drive_added_at: now,
-            founding: None,
-            uneven_since: None,
+            started_at: now,
+            pools: BTreeMap::new(),
             absorptions: Absorptions::default(),
             leftovers: LeftoverChecks::default(),
             sweeper: Sweeper::default(),
@@ -99,12 +112,15 @@ impl Upkeep {
         }
     }
 
-    pub fn drive_added(&mut self, now: Time) {
-        (self.drive_added_at, self.survey_at, self.founding) = (now, now, None);
+    pub fn pool_grew(&mut self, now: Time, pool: PoolId) {
+        let uneven_since = self.pools.get(&pool).and_then(|it| it.uneven_since);
+        let growth = Growth { survey_at: now, drive_added_at: now, founding: None, uneven_since };
+        self.pools.insert(pool, growth);
     }
 
     pub fn notices_changed(&mut self, now: Time) {
-        self.survey_at = now;
+        self.pools.values_mut().for_each(|it| it.survey_at = now);
+        self.agenda.forget_reviews();
     }
 
     pub fn edit_ended(&mut self) {
@@ -127,51 +143,62 @@ impl Manager {
             let task = Task { job: Job::Upkeep, deadline: now, current: false, place: None };
             return self.session.submit(task, raise, Priority::Urgent);
         }
+        // The first load of the map brings no news.
+        for pool in self.map.pools.with_drives() {
+            if !self.upkeep.pools.contains_key(&pool) {
+                self.upkeep.pool_grew(self.upkeep.started_at, pool);
+            }
+        }
         let mut batch = self.plan_rebuilds(now);
         batch.extend(notices::expire(self.view(now)).or_else(|| self.plan_limps(now)));
         batch.extend(self.map.forget_idle_writers());
-        if batch.is_empty()
-            && self.upkeep.founding.is_none()
-            && !self.failovers.is_in_full_swing(now)
-        {
-            batch.extend(self.survey(now));
+        if batch.is_empty() && self.upkeep.pace.room() > 0 {
+            batch = pools::hand_over(self.view(now));
         }
+        if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
+            let idle = self.upkeep.pools.iter().filter(|it| it.1.founding.is_none());
+            let longest_due = idle.min_by_key(|it| it.1.survey_at).map(|it| *it.0);
+            batch.extend(longest_due.and_then(|pool| self.survey(now, pool)));
+        }
+        let founding = self.upkeep.pools.iter().filter(|it| it.1.founding.is_some());
+        let founding = Vec::from_iter(founding.map(|it| *it.0));
         // Without a write quorum, the others could give the same numbers to groups of their own.
-        if batch.is_empty() && self.upkeep.founding.is_some() && self.has_write_quorum(now) {
+        if batch.is_empty() && !founding.is_empty() && self.has_write_quorum(now) {
             // The first groups wait for an electorate that has their drives.
             let is_first = self.map.groups.is_empty();
             let election = is_first.then(|| self.plan_election(now));
-            batch = Vec::from_iter(election.flatten().or_else(|| self.plan_founding(now)));
+            // The pools share the numbers, so one founds at a time.
+            let found = || founding.into_iter().find_map(|pool| self.plan_founding(now, pool));
+            batch = Vec::from_iter(election.flatten().or_else(found));
         }
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
             batch = self.plan_standbys(now);
-            let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+            let view = View::new(now, &self.map, &self.fleet);
             batch.extend(self.upkeep.absorptions.plan(view));
         }
         let mut scheduled = Vec::new();
         if !self.failovers.is_in_full_swing(now) {
-            let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+            let view = View::new(now, &self.map, &self.fleet);
             let (edits, to_verify) = self.upkeep.leftovers.plan(view);
             batch.extend(edits);
             let swaps = self.upkeep.scheduler.plan(view, &self.config);
             scheduled.extend(swaps.into_iter().map(|it| self.map.write_ahead_apart(it)));
             to_verify.into_iter().for_each(|group| self.order_verification(group));
         }
-        batch.extend(self.upkeep.sweeper.plan(View {
-            now,
-            map: &self.map,
-            fleet: &self.fleet,
-            since: None,
-        }));
+        batch.extend(self.upkeep.sweeper.plan(View::new(now, &self.map, &self.fleet)));
         if now >= self.upkeep.election_at
             && !self.map.groups.is_empty()
-            && !self.is_failing_over(now)
+            && let age = self.electorates_age(now)
+            && let Some(is_due) =
+                self.looks.is_election_due(View::new(now, &self.map, &self.fleet), age)
         {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
-            batch.extend(self.plan_election(now));
             batch.extend(self.plan_council(now));
-            let gone = elections::found_gone_since_a_decision(self.view(now));
-            batch.extend(elections::give_up(self.view(now), &gone));
+            if is_due {
+                batch.extend(self.plan_election(now));
+                let gone = elections::found_gone_since_a_decision(self.view(now));
+                batch.extend(elections::give_up(self.view(now), &gone));
+            }
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
         batch.extend(scheduled);
@@ -185,23 +212,32 @@ impl Manager {
     }
 
     fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (mut batch, mut shared) =
-            (Vec::new(), rebuild::Batch::new(view, self.managers_run_since(now)));
+        let view = View::new(now, &self.map, &self.fleet);
+        let (mut batch, mut shared) = (Vec::new(), BTreeMap::new());
         if now < self.upkeep.review_at {
             return batch;
         }
+        let managers_run_since = self.managers_run_since(now);
         // A change to any one group fails their whole swap. So those that have changed since the last
         // plan go after the others, or one that kept changing would hold up every rebuild.
         let (mut steady, mut changed) = (Vec::new(), Vec::new());
         let last_plan = std::mem::take(&mut self.upkeep.growing);
         // If their swap has failed, they wait neither for another report nor for their turn.
         last_plan.keys().for_each(|&id| self.upkeep.agenda.remove(id));
-        let due = std::iter::from_fn(|| self.upkeep.agenda.pop()).take(BATCH);
+        if now >= self.upkeep.repeat_at {
+            self.upkeep.repeat_at = now + REVIEW_PERIOD;
+            self.upkeep.agenda.begin_period();
+        }
         let mut room = self.upkeep.pace.room();
-        for id in last_plan.keys().copied().chain(due) {
+        let mut planned = last_plan.keys().copied();
+        for _ in 0..last_plan.len() + BATCH {
+            let Some(id) = planned.next().or_else(|| self.upkeep.agenda.pop()) else { break };
             let Some(group) = self.map.groups.get(&id) else { continue };
-            let next = rebuild::review(view, &self.config, group, &mut shared);
+            let view = view.of_pool(*group.pool);
+            let shared = shared.entry(*group.pool);
+            let shared = shared.or_insert_with(|| rebuild::Batch::new(view, managers_run_since));
+            let next = rebuild::review(view, &self.config, group, shared);
+            self.upkeep.agenda.note_review(id, group.config, next.is_none());
             if next.as_ref().is_some_and(|it| is_elective(group, it) && can_wait(view, group)) {
                 // Its next report puts it back on the agenda.
                 let Some(rest) = room.checked_sub(1) else { continue };
@@ -209,18 +245,18 @@ impl Manager {
             }
             match next {
                 Some(next) if takes_room(group, &next) => {
-                    self.upkeep.growing.insert(id, group.config);
-                    let has_changed = last_plan.get(&id).is_some_and(|&it| it != group.config);
+                    self.upkeep.growing.insert(id, group.edition());
+                    let has_changed = last_plan.get(&id).is_some_and(|&it| it != group.edition());
                     if has_changed { &mut changed } else { &mut steady }.push(view.succeed(next));
                 }
-                Some(next) => batch.push(self.map.put(Record::Group(view.succeed(next)))),
+                Some(next) => batch.push(advice::put(&self.map, view.succeed(next))),
                 None => {}
             }
             if steady.len() == placement::MOST_AT_ONCE {
                 break;
             }
         }
-        if self.upkeep.agenda.is_empty() {
+        if self.upkeep.agenda.is_empty() || self.is_failing_over(now) {
             self.upkeep.review_at = now + REVIEW_PERIOD;
         }
         // Failing those, any one of the others. It cannot be told which of them will change again.
@@ -233,12 +269,17 @@ impl Manager {
         batch
     }
 
-    fn plan_election(&mut self, now: Time) -> Option<Edit> {
+    fn electorates_age(&mut self, now: Time) -> Duration {
         let revision = self.map.modified(Key::Electorate);
         if self.upkeep.elected.0 != revision {
             self.upkeep.elected = (revision, now);
         }
-        elections::review(self.view(now), &self.config, now - self.upkeep.elected.1)
+        now - self.upkeep.elected.1
+    }
+
+    fn plan_election(&mut self, now: Time) -> Option<Edit> {
+        let age = self.electorates_age(now);
+        elections::review(self.view(now), &self.config, age)
     }
 
     fn plan_limps(&mut self, now: Time) -> Option<Edit> {
@@ -251,15 +292,19 @@ impl Manager {
 
     /// Goes round all the groups, a few at a time. Nothing reports a standby that has become unfit.
     fn plan_standbys(&mut self, now: Time) -> Vec<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+        let view = View::new(now, &self.map, &self.fleet);
         let (first, due) = self.upkeep.next_standbys;
-        let quiet = (now - self.upkeep.drive_added_at).min(view.listened_for());
-        if now < due || quiet < self.config.settle || !self.upkeep.pace.allows_tidying() {
+        let is_quiet = |it: &Growth| it.quiet_for(view) >= self.config.settle;
+        let pools = &self.upkeep.pools;
+        if now < due || !pools.values().any(is_quiet) || !self.upkeep.pace.allows_tidying() {
             return Vec::new();
         }
         let mut groups = self.map.groups.range(first..).map(|(_, group)| group);
         let (mut batch, mut candidates) = (Vec::new(), Candidates::new(view));
         for group in groups.by_ref().take(STANDBYS_AT_ONCE).filter(|it| view.is_serving(it)) {
+            if !pools.get(&group.pool).is_some_and(is_quiet) {
+                continue;
+            }
             let standbys = candidates.standbys_for(&self.config, group);
             if standbys == group.standbys {
                 continue;
@@ -268,7 +313,7 @@ impl Manager {
             erasure::enforce(view, group, &mut next);
             if next.standbys != group.standbys {
                 next.forget_strangers();
-                batch.push(self.map.put(Record::Group(view.succeed(next))));
+                batch.push(advice::put(&self.map, view.succeed(next)));
             }
         }
         let next = groups.next().map_or(GroupId(0), |group| group.id);
@@ -277,24 +322,28 @@ impl Manager {
     }
 
     /// Begins moves, or decides that it is time to found groups.
-    fn survey(&mut self, now: Time) -> Option<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (upkeep, settle) = (&mut self.upkeep, self.config.settle);
-        let quiet = (now - upkeep.drive_added_at).min(view.listened_for());
-        if now < upkeep.survey_at || quiet < settle {
+    fn survey(&mut self, now: Time, pool: PoolId) -> Option<Edit> {
+        let view = View::new(now, &self.map, &self.fleet).of_pool(pool);
+        let (upkeep, pace) = (self.upkeep.pools.get_mut(&pool)?, &self.upkeep.pace);
+        let (quiet, settle) = (upkeep.quiet_for(view), self.config.settle);
+        if now < upkeep.survey_at {
+            return None;
+        } else if quiet < settle {
+            // Another pool is due before it now.
+            upkeep.survey_at = now;
             return None;
         }
+        let need = self.looks.need(now, &self.map, pool)?;
         upkeep.survey_at = now + settle;
         let is_paused = self.map.notices.balancer_paused;
         let rest = settle.max(SURVEY_PERIOD_PER_GROUP * self.map.groups.len() as u32);
-        match balance::need(view, &self.config) {
-            Need::Drain(_) if upkeep.pace.room() == 0 => {}
+        match need {
+            Need::Drain(_) if pace.room() == 0 => {}
             Need::Drain(groups) => return Some(begin_moves(&self.map, groups)),
             Need::Even(_) if is_paused => upkeep.survey_at = now + rest,
             Need::Even(groups) => {
                 let since = *upkeep.uneven_since.get_or_insert(now);
-                let is_due =
-                    now - since >= self.config.balance_after && upkeep.pace.allows_tidying();
+                let is_due = now - since >= self.config.balance_after && pace.allows_tidying();
                 return is_due.then(|| begin_moves(&self.map, groups));
             }
             Need::Found if quiet >= settle * PATIENCE || !awaits_a_drive(view) => {
@@ -308,9 +357,10 @@ impl Manager {
 
     /// In one swap. Each group's place depends on those before it, so parts of two managers' plans would
     /// not add up to an even whole. Nor would a plan that leaves out drives which are silent for a moment.
-    fn plan_founding(&mut self, now: Time) -> Option<Edit> {
-        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (up, founding) = (drives_up(view), self.upkeep.founding.as_mut()?);
+    fn plan_founding(&mut self, now: Time, pool: PoolId) -> Option<Edit> {
+        let view = View::new(now, &self.map, &self.fleet).of_pool(pool);
+        let growth = self.upkeep.pools.get_mut(&pool)?;
+        let (up, founding) = (drives_up(view), growth.founding.as_mut()?);
         if up < founding.drives_up && now - founding.complete_at < self.config.settle * PATIENCE {
             return None;
         }
@@ -322,7 +372,7 @@ impl Manager {
         Candidates::new(view).name_for_new(&self.config, &mut batch);
         match batch.first() {
             Some(first) => tracing::info!("founding {} groups from {}", batch.len(), first.id),
-            None => self.upkeep.founding = None,
+            None => growth.founding = None,
         }
         let groups = batch.into_iter().map(|group| self.map.put(Record::Group(group)));
         let founding = groups.reduce(Edit::and)?;
@@ -331,28 +381,31 @@ impl Manager {
 }
 
 fn drives_up(view: View) -> usize {
-    view.map.drives.keys().filter(|&&drive| view.is_up(drive)).count()
+    view.drives().filter(|it| view.is_up(it.0)).count()
 }
 
 /// A drive that has just enrolled may not have reported yet.
 fn awaits_a_drive(view: View) -> bool {
-    let is_awaited = |&drive: &_| {
+    let is_awaited = |(drive, _)| {
         view.map.load(drive) == 0
             && view.map.duty(drive) == Duty::InService
             && matches!(view.condition(drive), DriveCondition::Starting | DriveCondition::Silent)
     };
-    view.starting_bays().next().is_some() || view.map.drives.keys().any(is_awaited)
+    view.reported_bays().any(|it| it.state == DriveState::Starting) || view.drives().any(is_awaited)
 }
 
-/// Whether it serves, and is neither short of a copy nor about to be.
 fn can_wait(view: View, group: &GroupRecord) -> bool {
+    view.is_serving(group) && lacks_nothing(view, group)
+}
+
+/// Whether it is neither short of a copy nor about to be.
+pub(super) fn lacks_nothing(view: View, group: &GroupRecord) -> bool {
     let is_well = |drive| {
         view.is_up(drive)
             && view.headroom(drive) == Headroom::Enough
             && matches!(view.map.duty(drive), Duty::InService | Duty::Limping)
     };
-    view.is_serving(group)
-        && group.awaited().count() >= COPIES
+    group.awaited().count() >= COPIES
         && group.awaited().chain(group.members.iter().map(|it| it.drive)).all(is_well)
 }
 
@@ -364,7 +417,7 @@ fn takes_room(old: &GroupRecord, new: &GroupRecord) -> bool {
 /// moves, each for the same room. Only one of their plans may take effect.
 fn give_out_room(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
     let round = map.put(Record::BalanceRound(map.balance_round + 1));
-    groups.into_iter().fold(round, |edit, group| edit.and(map.put(Record::Group(group))))
+    groups.into_iter().fold(round, |edit, group| edit.and(advice::put(map, group)))
 }
 
 fn begin_moves(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {

@@ -12,7 +12,7 @@ use twox_hash::XxHash3_64;
 use super::Recovered;
 use crate::Config;
 use crate::api::{Findings, FoundVolume, NeededDrive};
-use crate::decide::volumes;
+use crate::decide::stripes::stripes_for;
 use crate::diagnosis::some;
 use crate::mirror::{Key, REBUILD_MARGIN, Record, VolumeRecord, quorum};
 
@@ -21,7 +21,7 @@ const MOST_LISTED: usize = 100;
 impl Recovered {
     pub fn findings(&self, config: &Config) -> Findings {
         // The fewest groups that any volume was given, since a cluster's groups only grow in number.
-        let stripes = volumes::stripes_for(config, self.found.groups.len(), 0);
+        let stripes = stripes_for(config, self.found.groups.len(), 0);
         let count = |is: fn(&Key) -> bool| self.records.keys().filter(|key| is(key)).count();
         let mut volumes: Vec<_> = self.volumes().collect();
         volumes.sort_unstable_by_key(|volume| &volume.spec.name);

@@ -24,7 +24,7 @@ pub fn newest_route<'a>(copies: &Copies<'a>) -> Option<&'a Route> {
 
 /// The last config in which the copy was activated or took a write.
 pub fn last_served_in(copy: &CopyDescription) -> u32 {
-    copy.activated.max(copy.head.epoch).config
+    copy.activated.config.max(copy.head.config())
 }
 
 /// The newest route of the history that served. If two may have, it is only the newest of all.

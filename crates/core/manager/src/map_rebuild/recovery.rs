@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, MapVersion, RackId, ServerId, ShardId, Site, Source};
+use holdfast_map::{GroupRecord, MapVersion, PoolId, RackId, ServerId, ShardId, Site, Source};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::control::PostedDeletes;
 use holdfast_wire::peer::Holder;
@@ -25,8 +25,9 @@ use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    Deleted, DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, Notices, PurgeRecord,
-    REBUILD_MARGIN, Record, Scope, SnapshotId, VolumeRecord, find_unsound, quorum, read_entry,
+    Deleted, DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, Notices, PoolRecord,
+    PurgeRecord, REBUILD_MARGIN, Record, Scope, SnapshotId, VolumeRecord, find_unsound, quorum,
+    read_entry,
 };
 
 /// More than can have been committed to etcd without any drive noting them.
@@ -81,6 +82,7 @@ impl Recovered {
         it.take_posted_deletes(survey);
         it.take_volumes(survey);
         it.take_groups(view);
+        it.take_pools();
         it.leave_out_partial_joints();
         it.note_doubtful_volumes();
         it.take_electorate();
@@ -492,7 +494,11 @@ impl Recovered {
                 }
                 self.doubtful.insert(id);
             }
-            group.route.sites.iter().for_each(|site| self.note_absent_drive(view, site));
+            group
+                .route
+                .sites
+                .iter()
+                .for_each(|site| self.note_absent_drive(view, site, *record.pool));
             self.put(Record::Group(record));
         }
         let used = self.records.values().flat_map(|record| match record {
@@ -504,31 +510,69 @@ impl Recovered {
             used.filter(|id| !found.groups.contains_key(id)).copied().collect();
         // If every drive is here, a hole is only a group whose founding no drive had heard of.
         unseen.extend(found.holes().filter(|_| !is_every_drive_here));
-        unseen.into_iter().for_each(|id| self.stand_in_for(id));
         self.found = found;
+        for id in unseen {
+            self.stand_in_for(id, self.likeliest_pool(id));
+        }
+    }
+
+    /// For a group of which no copy was found: that of a volume's other groups, or else of most silent drives.
+    fn likeliest_pool(&self, id: GroupId) -> PoolId {
+        let sharing = self.volumes().map(|it| &it.spec.groups).filter(|it| it.contains(&id));
+        let of_a_sibling =
+            sharing.flatten().find_map(|&it| match self.records.get(&Key::Group(it))? {
+                Record::Group(group) => Some(*group.pool),
+                _ => None,
+            });
+        of_a_sibling.unwrap_or_else(|| {
+            let silent = self.silent_drives().into_iter().map(|it| (it, 1 << 20));
+            let mut votes = BTreeMap::<PoolId, u64>::new();
+            for (drive, weight) in silent.chain(self.heard.iter().map(|&it| (it, 1))) {
+                *votes
+                    .entry(self.drive(drive).map_or(PoolId::DEFAULT, |it| *it.pool))
+                    .or_default() += weight;
+            }
+            votes.into_iter().max_by_key(|it| it.1).map_or(PoolId::DEFAULT, |it| it.0)
+        })
+    }
+
+    /// A pool that has groups had a record. If that was not found, its drives still know its name.
+    fn take_pools(&mut self) {
+        let used = BTreeSet::from_iter(self.found.groups.values().map(|it| *it.route.record.pool));
+        let drives = self.heard.iter().filter_map(|&it| self.drive(it));
+        let names = drives.filter(|it| used.contains(&it.pool) && *it.pool != PoolId::DEFAULT);
+        for pool in BTreeSet::from_iter(names.map(|it| it.pool_name.to_string())) {
+            if !self.records.contains_key(&Key::Pool(PoolId::named(&pool))) {
+                self.put(Record::Pool(PoolRecord::blank(&pool)));
+                self.losses.push(format!(
+                    "No record of the pool {pool} was found, so its tier is now {pool}. Set it again."
+                ));
+            }
+        }
     }
 
     /// For a drive that did not answer, and whose record may be in no catalog that was read.
-    fn note_absent_drive(&mut self, view: View, site: &Site) {
+    fn note_absent_drive(&mut self, view: View, site: &Site, pool: PoolId) {
         if self.drive(site.drive).is_none() {
             let known = view.map.drives.get(&site.drive).filter(|it| it.shard == site.shard);
-            let record = known
-                .cloned()
-                .unwrap_or_else(|| DriveRecord::stand_in(site.drive, site.shard, site.address));
+            let record = known.cloned().unwrap_or_else(|| {
+                DriveRecord::stand_in(site.drive, site.shard, site.address, pool)
+            });
             self.put(Record::Drive(site.drive, record));
         }
     }
 
-    fn stand_in_for(&mut self, id: GroupId) {
+    fn stand_in_for(&mut self, id: GroupId, pool: PoolId) {
         let (shard, address) = (UNKNOWN_SHARD, SocketAddr::from((Ipv4Addr::LOCALHOST, 1)));
         let members = UNKNOWN_DRIVES.map(|drive| {
-            let record = DriveRecord::stand_in(drive, shard, address);
+            let record = DriveRecord::stand_in(drive, shard, address, PoolId::DEFAULT);
             let rack = RackId::named(&record.rack);
             self.put(Record::Drive(drive, record));
             (drive, rack)
         });
         self.put(Record::Group(GroupRecord {
             open_vote: false,
+            pool: pool.into(),
             ..GroupRecord::found(id, &members)
         }));
         self.doubtful.insert(id);

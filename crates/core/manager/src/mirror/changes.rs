@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{GroupId, LayerId, VolumeId};
-use holdfast_map::{GatewayId, GroupRecord};
+use holdfast_map::{GatewayId, GroupRecord, PoolId};
 use twox_hash::XxHash3_64;
 
 use super::harmless::is_harmless;
@@ -23,6 +23,7 @@ pub enum Topic {
     Name(u8),
     /// By its slot.
     Project(u64),
+    Pool(PoolId),
     /// It was given an attachment or an export.
     Gateway(GatewayId),
     /// Who counts in the group, or an operator's decision for it.
@@ -64,7 +65,7 @@ pub enum Aspect {
     ExportEnded(LayerId),
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Changes {
     loaded_at: Revision,
     since_then: BTreeMap<Topic, Revision>,
@@ -89,6 +90,7 @@ impl Mirror {
             Topic::Volume(id, _) => self.modified(Key::Volume(id)),
             Topic::Name(_) | Topic::Gateway(_) => Revision::MAX,
             Topic::Project(slot) => return self.modified(Key::Project(slot)),
+            Topic::Pool(id) => return self.modified(Key::Pool(id)),
             Topic::Group(id) => self.modified(Key::Group(id)),
             Topic::Duty(_) | Topic::Balancer | Topic::Return => self.modified(Key::Notices),
         };

@@ -53,6 +53,16 @@ impl Work {
 }
 
 impl VolumeRecord {
+    pub fn may_have_a_job(&self) -> bool {
+        let history = &self.history;
+        self.errand.is_some()
+            || history.flattening
+            || history.merging.is_some()
+            || history.leftovers != super::Leftovers::None
+            || history.snapshots.last().is_some_and(|it| it.top() >= history.sealed_below)
+            || self.spec.name.starts_with(super::IMPORTING)
+    }
+
     pub fn strike_lapsed_errand(&mut self) {
         if !self.errand_stands() {
             self.errand = None;

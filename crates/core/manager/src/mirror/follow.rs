@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::UnknownVersion;
-use holdfast_map::{GroupRecord, LaneId, MapVersion};
+use holdfast_map::{GroupRecord, LaneId, MapVersion, PoolId};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::LayerTask;
 
@@ -21,19 +21,24 @@ use super::{
 use crate::etcd::{Change, Entry, Revision};
 
 /// Who must be told of what has changed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct News {
     pub routes: BTreeSet<(DriveId, GroupId)>,
+    /// The groups whose routes have changed, or that have been given something to do.
+    pub stirred: BTreeSet<GroupId>,
     pub lanes: BTreeSet<LaneId>,
     /// Layer tasks that have just been set.
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
     pub scrub: bool,
     pub announcement: bool,
-    pub drive_added: bool,
+    /// Those that are new, or have a new drive.
+    pub pools_grown: BTreeSet<PoolId>,
     pub group_founded: bool,
     pub notices: bool,
     pub groups_changed: usize,
     pub elective_changes: usize,
+    /// Members that some group has stopped counting, although no manager had excused them.
+    pub dropped: BTreeSet<DriveId>,
     /// Those that have taken effect, or have been replaced, with their versions.
     pub intents_ended: Vec<(Subject, Revision)>,
     pub losses_accepted: Vec<GroupId>,
@@ -129,7 +134,7 @@ impl Mirror {
             }
         }
         self.advance_to(revision, records)?;
-        self.changes = Changes::unknown_until(revision);
+        self.changes = Changes::unknown_until(revision).into();
         Ok(())
     }
 
@@ -194,6 +199,7 @@ impl Mirror {
             Key::Writer(id) => self.versions.remove(id),
             Key::Volume(id) => self.remove_volume(id),
             Key::Project(slot) => drop(self.projects.remove(&slot)),
+            Key::Pool(id) => drop(self.pool_records.remove(&id)),
             Key::Intent(subject) => {
                 self.accounts.strike_intent(subject);
                 self.remove_intent(subject, modified)
@@ -223,6 +229,7 @@ impl Mirror {
             Record::Gateway(gateway) => self.insert_gateway(gateway),
             Record::Volume(volume) => self.insert_volume(*volume, revision),
             Record::Purge(id, purge) => {
+                self.news.stirred.extend(&purge.groups);
                 self.purges_by_group.extend(purge.groups.iter().map(|&group| (group, id)));
                 self.readers_by_snapshot.extend(purge.parents.iter().map(|&parent| (parent, id)));
                 self.purges.insert(id, purge);
@@ -249,6 +256,10 @@ impl Mirror {
             Record::Announcement => self.news.announcement = true,
             Record::Project(it) => drop(self.projects.insert(ProjectRecord::slot(&it.name), it)),
             Record::ActiveRelease(release) => self.active_release = release,
+            Record::Pool(pool) => {
+                self.news.pools_grown.insert(pool.id());
+                self.pool_records.insert(pool.id(), pool);
+            }
             Record::Tally(_) => {}
             Record::Intent(intent) => {
                 self.charge_intent(&intent);
@@ -258,10 +269,14 @@ impl Mirror {
     }
 
     fn insert_drive(&mut self, id: DriveId, drive: DriveRecord) {
-        let moves = drive.moves;
-        self.placements.move_drive(id, self.server_of(id), drive.shard.server);
+        let (moves, pool) = (drive.moves, *drive.pool);
+        let (from, old_pool) = (self.server_of(id), self.pool_of_drive(id));
+        if old_pool != Some(pool) {
+            self.pools.move_drive(id, old_pool, pool);
+        }
+        self.placements.move_drive(id, from, drive.shard.server);
         match self.drives.insert(id, drive) {
-            None => self.news.drive_added = true,
+            None => _ = self.news.pools_grown.insert(pool),
             Some(old) if old.moves != moves => {
                 for group in self.groups_listing(id).collect::<Vec<_>>() {
                     self.news.routes.extend(self.groups[&group].drives().map(|it| (it, group)));
@@ -286,7 +301,16 @@ impl Mirror {
         }
         self.permits_from = self.permits_from.max(group.permits_from());
         self.placements.change_group(old, &group);
+        let old_pool = old.map(|it| *it.pool);
+        if old_pool != Some(*group.pool) {
+            self.pools.move_group(id, old_pool, *group.pool);
+            self.provisions.enter(id, *group.pool);
+        }
         self.news.elective_changes += usize::from(old.is_some_and(|it| is_elective(it, &group)));
+        let is_dropped = |it: &DriveId| {
+            group.member(*it).is_some() && !group.counts(*it) && !group.excused.contains(it)
+        };
+        self.news.dropped.extend(old.into_iter().flat_map(GroupRecord::counted).filter(is_dropped));
         let members = old.iter().flat_map(|old| &old.members).chain(&group.members);
         self.news.routes.extend(members.map(|member| (member.drive, id)));
         // A standby that stays idle is in no hurry: its next report gets it the route, and so does any
@@ -302,10 +326,7 @@ impl Mirror {
         self.groups.insert(id, group);
         self.summarise(id);
         self.news.groups_changed += 1;
-        if is_new {
-            self.news.group_founded = true;
-            self.provisions.change(id, |bytes| bytes);
-        }
+        self.news.group_founded |= is_new;
     }
 
     fn insert_gateway(&mut self, gateway: GatewayRecord) {
@@ -335,11 +356,16 @@ impl Mirror {
         self.with_leftovers.extend((volume.history.leftovers != Leftovers::None).then_some(id));
         self.deposed_by_gateway.extend(volume.deposed_gateways());
         let owing = volume.history.pending_tasks().flat_map(|pending_task| &pending_task.groups);
-        self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
+        for &group in owing {
+            self.layer_tasks_by_group.insert((group, id));
+            self.news.stirred.insert(group);
+        }
         self.readers_by_snapshot.extend(volume.history.parent_ids().map(|parent| (parent, id)));
         self.trash.extend(volume.trash_ids());
         self.errands.extend(volume.errand.as_ref().map(|_| id));
-        self.accounts.enter(&volume);
+        self.with_jobs.extend(volume.may_have_a_job().then_some(id));
+        let pool = self.pool_of(&volume);
+        self.accounts.enter(&volume, pool);
         self.volumes_by_birth.extend(volume.births().map(|it| (it, id)));
         self.volumes.insert(id, volume);
     }
@@ -351,6 +377,7 @@ impl Mirror {
         }
         self.page_names.remove(&id);
         self.errands.remove(&id);
+        self.with_jobs.remove(&id);
         self.accounts.strike(&volume);
         volume.births().into_iter().for_each(|it| _ = self.volumes_by_birth.remove(&(it, id)));
         volume.trash_ids().for_each(|it| _ = self.trash.remove(&it));
@@ -415,11 +442,11 @@ impl Mirror {
             return;
         }
         for group in old.0 {
-            self.provisions.change(group, |bytes| bytes - old.1);
+            self.provisions.remove(group, old.1);
             self.volumes_by_group.remove(&(group, id));
         }
         for group in new.0 {
-            self.provisions.change(group, |bytes| bytes + new.1);
+            self.provisions.add(group, new.1);
             self.volumes_by_group.insert((group, id));
         }
     }

@@ -239,7 +239,10 @@ impl Mirror {
                 let needed = quorum(own.len().saturating_add(purged)).saturating_sub(purged);
                 (own, needed)
             }
-            (Subject::Record(hash), _) => (self.groups_drawn_by(hash), quorum(self.groups.len())),
+            (Subject::Record(hash), _) => {
+                let sizes = self.pools.with_groups().map(|it| self.pools.groups_in(it).len());
+                (self.groups_drawn_by(hash), quorum(sizes.min().unwrap_or(0)))
+            }
         };
         if records.iter().any(|it| matches!(it, Record::Volume(it) if !it.doubts.is_empty())) {
             groups.retain(|&group| !self.awaits_an_unsurveyed_drive(group));
@@ -255,11 +258,20 @@ impl Mirror {
         self.groups.get(&group).is_some_and(|it| it.awaited().any(|it| self.is_unsurveyed(it)))
     }
 
-    /// Spread over the whole cluster, so that one failure stalls few of them.
+    /// Spread over the whole cluster, so that one failure stalls few of them. The pools take turns, and any
+    /// one pool's are enough.
     fn groups_drawn_by(&self, hash: u64) -> Vec<GroupId> {
-        let count = u64::from(self.next_group().0);
-        let (first, drawn) = (hash % count.max(1), count.min(CANDIDATES));
-        (0..drawn).map(|turn| GroupId(((first + turn * count / drawn) % count) as u32)).collect()
+        let pools = Vec::from_iter(self.pools.with_groups().map(|it| self.pools.groups_in(it)));
+        let (before, after) = pools.split_at((hash >> 32) as usize % pools.len().max(1));
+        let draw = |turn, groups: &[GroupId]| {
+            let count = groups.len() as u64;
+            let (first, drawn) = (hash % count, count.min(CANDIDATES));
+            (turn < drawn).then(|| groups[((first + turn * count / drawn) % count) as usize])
+        };
+        let turns = 0..CANDIDATES;
+        turns
+            .flat_map(|turn| after.iter().chain(before).filter_map(move |it| draw(turn, it)))
+            .collect()
     }
 
     /// The subject, and those whose intents take effect with its own.
@@ -280,12 +292,18 @@ impl Mirror {
         edit
     }
 
-    /// The records whose entries a group may hold. Those that belong to no volume are all included,
+    /// The records whose entries these groups may hold. Those that belong to no volume are all included,
     /// because the groups that they drew depend on how many there were when they were saved.
-    pub fn saved_in(&self, group: GroupId) -> BTreeSet<Key> {
-        let promised = self.promised_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
-        let volumes = self.volumes_in(group).chain(promised.map(|it| it.1)).map(Key::Volume);
-        let volumes = volumes.chain(self.purges_in(group).map(|it| Key::Purge(it.1)));
+    pub fn saved_in(&self, groups: &[GroupId]) -> BTreeSet<Key> {
+        if groups.is_empty() {
+            return BTreeSet::new();
+        }
+        let volumes = groups.iter().flat_map(|&group| {
+            let promised =
+                self.promised_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
+            let volumes = self.volumes_in(group).chain(promised.map(|it| it.1)).map(Key::Volume);
+            volumes.chain(self.purges_in(group).map(|it| Key::Purge(it.1)))
+        });
         let may_be_here = |key: &&Key| matches!(key.subject(), Some(Subject::Record(_)));
         let others = self.modified.keys().filter(may_be_here);
         volumes.chain(others.copied()).collect()
@@ -302,7 +320,7 @@ impl Mirror {
             self.promised_names.insert(spec.name.clone(), spec.id);
             for &group in &spec.groups {
                 self.promised_by_group.insert((group, spec.id));
-                self.provisions.change(group, |bytes| bytes + spec.share_bytes());
+                self.provisions.add(group, spec.share_bytes());
             }
         }
         self.intents.insert(intent.subject, intent);
@@ -319,7 +337,7 @@ impl Mirror {
         }
         for &group in &spec.groups {
             self.promised_by_group.remove(&(group, spec.id));
-            self.provisions.change(group, |bytes| bytes - spec.share_bytes());
+            self.provisions.remove(group, spec.share_bytes());
         }
     }
 }

@@ -87,6 +87,11 @@ impl Mirror {
         server.into_iter().chain([Limper::Drive(drive)])
     }
 
+    /// Whether some notice may bear on the groups of the drive.
+    pub fn is_noted(&self, drive: DriveId) -> bool {
+        self.is_in_maintenance(drive) || self.is_limping(drive) || self.ends_a_slow_path(drive)
+    }
+
     pub fn is_limping(&self, drive: DriveId) -> bool {
         let limps = &self.notices.limps;
         !limps.is_empty() && self.limpers_over(drive).any(|limper| limps.contains_key(&limper))

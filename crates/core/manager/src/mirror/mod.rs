@@ -23,6 +23,7 @@ mod orphans;
 mod outcomes;
 mod permits;
 mod placements;
+mod pools;
 mod premises;
 mod projects;
 mod provisions;
@@ -43,7 +44,7 @@ use std::ops::Bound;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::Release;
-use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site, Start};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, PoolId, RackId, Route, Site, Start};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{LayerTask, PostedDeletes, Purge};
 use holdfast_wire::notice::Serial;
@@ -62,8 +63,9 @@ pub use intents::{Intent, Locked, Parcel, SAVED_IN, check_format, quorum, read_e
 pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use orphans::{OrphanList, Orphans};
+pub use pools::PoolRecord;
 pub use projects::{ProjectRecord, Tenancy};
-pub use provisions::Provision;
+pub use provisions::{Provision, Ranking};
 pub use records::{
     Doubt, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
     TenureRecord, UNFINISHED, VolumeRecord,
@@ -73,10 +75,12 @@ pub use trash::{TrashId, Trashed};
 pub use unfinished::{IMPORTING, MIXED_LABEL, MIXTURE, is_an_old_filler};
 pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};
 
-use self::table::Table;
+pub use self::table::Table;
 use crate::etcd::{Change, Revision};
+use crate::lending::{Lent, LentMap};
 
-#[derive(Default)]
+/// A clone is cheap, as long as every field that grows with the fleet is [lent](crate::lending).
+#[derive(Clone, Default)]
 pub struct Mirror {
     /// etcd's, plus `revision_base`.
     pub revision: Revision,
@@ -91,6 +95,8 @@ pub struct Mirror {
     pub trash: BTreeSet<TrashId>,
     /// The volumes that have one.
     pub errands: BTreeSet<VolumeId>,
+    /// Those, and all others that may have a job.
+    pub with_jobs: BTreeSet<VolumeId>,
     /// The clones that have, or may have, copies from a flattening that was called off.
     pub with_leftovers: BTreeSet<VolumeId>,
     pub purges: BTreeMap<VolumeId, PurgeRecord>,
@@ -114,27 +120,29 @@ pub struct Mirror {
     pub next_electorate: Option<Electorate>,
 
     active_release: Release,
-    modified: BTreeMap<Key, Revision>,
-    changes: changes::Changes,
-    accounts: projects::Accounts,
-    page_names: BTreeMap<VolumeId, layout::PageNames>,
+    modified: LentMap<Key, Revision>,
+    changes: Lent<changes::Changes>,
+    accounts: Lent<projects::Accounts>,
+    page_names: LentMap<VolumeId, layout::PageNames>,
     summaries: summaries::Summaries,
-    pub placements: placements::Placements,
-    pub provisions: provisions::Provisions,
-    pub served: served::Served,
-    volumes_by_name: BTreeMap<String, VolumeId>,
-    volumes_by_birth: BTreeSet<(Birth, VolumeId)>,
+    pub placements: Lent<placements::Placements>,
+    pub provisions: Lent<provisions::Provisions>,
+    pub served: Lent<served::Served>,
+    volumes_by_name: Lent<BTreeMap<String, VolumeId>>,
+    volumes_by_birth: Lent<BTreeSet<(Birth, VolumeId)>>,
+    pub pools: Lent<pools::Pools>,
+    pool_records: BTreeMap<PoolId, PoolRecord>,
     /// Those that have neither started since release 1 nor been removed.
     pub old_gateways: BTreeSet<GatewayId>,
     deposed_by_gateway: BTreeSet<(GatewayId, VolumeId)>,
     /// Clones, and deleted ones that are still being purged.
-    readers_by_snapshot: BTreeSet<(SnapshotId, VolumeId)>,
-    volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
+    readers_by_snapshot: Lent<BTreeSet<(SnapshotId, VolumeId)>>,
+    volumes_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     /// Of volumes whose creation is still an intent.
     promised_names: BTreeMap<String, VolumeId>,
-    promised_by_group: BTreeSet<(GroupId, VolumeId)>,
-    layer_tasks_by_group: BTreeSet<(GroupId, VolumeId)>,
-    purges_by_group: BTreeSet<(GroupId, VolumeId)>,
+    promised_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
+    layer_tasks_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
+    purges_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     grants_changed: BTreeMap<LaneId, Revision>,
     /// The highest of the groups'. Every lane needs permits that are no older.
     pub permits_from: Revision,
@@ -264,6 +272,7 @@ impl Mirror {
             Key::Purge(id) => Record::Purge(id, self.purges[&id].clone()),
             Key::Deleted(share) => Record::Deleted(share, self.deleted[&share].clone()),
             Key::Project(slot) => Record::Project(self.projects[&slot].clone()),
+            Key::Pool(id) => Record::Pool(self.pool_records[&id].clone()),
             Key::Tally(slot) => Record::Tally(slot),
             Key::LastVolume => Record::LastVolume(self.last_volume),
             Key::ActiveRelease => Record::ActiveRelease(self.active_release),

@@ -98,6 +98,7 @@ impl Mirror {
 
     pub fn is_leaving(&self, drive: DriveId) -> bool {
         self.notices.removed.contains(&drive)
+            || self.is_in_a_deleted_pool(drive)
             || self.notices.draining.iter().any(|scope| self.covers(scope, drive))
     }
 

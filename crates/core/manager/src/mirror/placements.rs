@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, ServerId};
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Placements {
     drives: Index<ServerId, DriveId>,
     members: Index<DriveId, GroupId>,
@@ -44,7 +44,7 @@ impl Placements {
 }
 
 /// No set is empty.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 struct Index<K, V>(BTreeMap<K, BTreeSet<V>>);
 
 impl<K, V> Default for Index<K, V> {

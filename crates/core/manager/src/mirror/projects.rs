@@ -3,11 +3,12 @@
 //! Invariant: [`Mirror::promised_to`] includes every change that etcd has put in order, even while it is
 //! only an intent. So whoever swaps a project's tally has counted all who swapped it before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use holdfast_block::VolumeId;
 use holdfast_format::Since;
+use holdfast_map::PoolId;
 use holdfast_wire::catalog::Subject;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -26,6 +27,8 @@ pub struct ProjectRecord {
     pub token: u64,
     pub quota: Quota,
     pub trash_seconds: u64,
+    /// In bytes.
+    pub tier_quotas: Since<4, BTreeMap<String, u64>>,
 }
 
 /// What a volume is to its owner. None of it bears on what the volume reads.
@@ -58,23 +61,24 @@ impl Default for Tenancy {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Accounts {
     by_project: BTreeMap<String, Account>,
     /// Each volume that has an intent, as that will leave it.
-    promised: BTreeMap<VolumeId, (String, Charge)>,
+    promised: BTreeMap<VolumeId, (String, Charge, PoolId)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Account {
     charge: Charge,
-    volumes: BTreeSet<(String, VolumeId)>,
+    volumes: BTreeMap<(String, VolumeId), PoolId>,
+    bytes_by_pool: BTreeMap<PoolId, u128>,
 }
 
 impl ProjectRecord {
     pub fn blank(name: &str) -> Self {
         let (name, quota) = (name.to_owned(), Quota::default());
-        Self { name, id: 0, token: 0, quota, trash_seconds: A_DAY_S }
+        Self { name, id: 0, token: 0, quota, trash_seconds: A_DAY_S, tier_quotas: Since::default() }
     }
 
     /// In its [`Key::Project`] and [`Key::Tally`].
@@ -116,7 +120,7 @@ impl Mirror {
         let after = after.map(|name| (name.to_owned(), VolumeId::MAX));
         let names = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         let volumes = self.accounts.by_project.get(project).map(|it| it.volumes.range(names));
-        volumes.into_iter().flatten().filter_map(|(_, id)| self.volumes.get(id))
+        volumes.into_iter().flatten().filter_map(|((_, id), _)| self.volumes.get(id))
     }
 
     pub fn charged_to(&self, project: &str) -> Charge {
@@ -130,6 +134,17 @@ impl Mirror {
         added.fold(self.charged_to(project), Charge::plus)
     }
 
+    /// The sizes of its volumes in the tier's pools, with what intents are about to add.
+    pub fn promised_in_tier(&self, project: &str, tier: &str) -> u128 {
+        let account = self.accounts.by_project.get(project);
+        let charged =
+            account.into_iter().flat_map(|it| &it.bytes_by_pool).map(|(&pool, &it)| (pool, it));
+        let coming = self.accounts.promised.iter().filter(|it| it.1.0 == project);
+        let added =
+            coming.map(|(&id, it)| (it.2, it.1.beyond(self.charge_for(id, project)).size_bytes));
+        charged.chain(added).filter(|it| self.tier_of(it.0) == tier).map(|it| it.1).sum()
+    }
+
     pub fn charge_for(&self, volume: VolumeId, project: &str) -> Charge {
         let volume = self.volumes.get(&volume).filter(|it| it.tenancy.project == project);
         volume.map(VolumeRecord::charge).unwrap_or_default()
@@ -138,25 +153,27 @@ impl Mirror {
     pub(super) fn charge_intent(&mut self, intent: &Intent) {
         for (key, changes) in intent.writes.iter().filter(|(_, changes)| !changes.is_empty()) {
             if let Some(Record::Volume(it)) = self.record_after(*key, changes) {
-                self.accounts
-                    .promised
-                    .insert(it.spec.id, (it.tenancy.project.clone(), it.charge()));
+                let promise = (it.tenancy.project.clone(), it.charge(), self.pool_of(&it));
+                self.accounts.promised.insert(it.spec.id, promise);
             }
         }
     }
 }
 
 impl Accounts {
-    pub fn enter(&mut self, volume: &VolumeRecord) {
+    pub fn enter(&mut self, volume: &VolumeRecord, pool: PoolId) {
         let account = self.by_project.entry(volume.tenancy.project.clone()).or_default();
         account.charge = account.charge.plus(volume.charge());
-        account.volumes.insert((volume.spec.name.clone(), volume.spec.id));
+        account.volumes.insert((volume.spec.name.clone(), volume.spec.id), pool);
+        *account.bytes_by_pool.entry(pool).or_default() += volume.charge().size_bytes;
     }
 
     pub fn strike(&mut self, volume: &VolumeRecord) {
         let account = self.by_project.get_mut(&volume.tenancy.project).expect("it was entered");
         account.charge = account.charge.beyond(volume.charge());
-        account.volumes.remove(&(volume.spec.name.clone(), volume.spec.id));
+        if let Some(pool) = account.volumes.remove(&(volume.spec.name.clone(), volume.spec.id)) {
+            *account.bytes_by_pool.entry(pool).or_default() -= volume.charge().size_bytes;
+        }
         if account.volumes.is_empty() {
             self.by_project.remove(&volume.tenancy.project);
         }

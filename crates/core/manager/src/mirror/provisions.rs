@@ -1,17 +1,38 @@
 //! The bytes of volumes that each group would hold if they were written in full.
 //!
-//! Invariant: each group that has a figure is ranked by it, once.
+//! Invariant: each group that has a figure is ranked by it, once, among those of its pool. Each that is in the map
+//! has one place on its pool's ring.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::GroupId;
+use holdfast_map::PoolId;
+use rustc_hash::FxHashMap;
 
 use super::shuffle;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Provisions {
-    bytes: BTreeMap<GroupId, u64>,
+    groups: FxHashMap<GroupId, Figure>,
+    pools: BTreeMap<PoolId, Ranking>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Figure {
+    pool: PoolId,
+    bytes: u64,
+    /// Each is one volume's part in the group.
+    shares: u64,
+}
+
+/// Of one pool.
+#[derive(Clone, Default)]
+pub struct Ranking {
     ranked: BTreeSet<Provision>,
+    /// By a hash, so that new groups change little of what follows any point.
+    ring: BTreeSet<(u64, GroupId)>,
+    total_bytes: u128,
+    shares: u64,
 }
 
 /// A group and its provisioned bytes, ordered by those.
@@ -28,19 +49,77 @@ impl Provision {
     }
 }
 
-impl Provisions {
-    pub fn of(&self, group: GroupId) -> u64 {
-        self.bytes.get(&group).copied().unwrap_or(0)
-    }
-
+impl Ranking {
     pub fn emptiest(&self) -> impl Iterator<Item = Provision> {
         self.ranked.iter().copied()
     }
 
-    pub(super) fn change(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
-        let bytes = self.bytes.entry(group).or_default();
-        self.ranked.remove(&Provision::new(group, *bytes));
-        *bytes = change(*bytes);
-        self.ranked.insert(Provision::new(group, *bytes));
+    /// Every group once, in an order that depends only on `point`.
+    pub fn ring_from(&self, point: u64) -> impl Iterator<Item = GroupId> {
+        let start = (point, GroupId(0));
+        self.ring.range(start..).chain(self.ring.range(..start)).map(|&(_, group)| group)
+    }
+
+    pub fn mean_of_a_group(&self) -> u64 {
+        (self.total_bytes / self.ranked.len().max(1) as u128) as u64
+    }
+
+    pub fn mean_share(&self) -> Option<u64> {
+        self.total_bytes.checked_div(self.shares.into()).map(|it| it as u64)
+    }
+}
+
+impl Provisions {
+    pub fn of(&self, group: GroupId) -> u64 {
+        self.figure(group).bytes
+    }
+
+    pub(super) fn pool_of(&self, group: GroupId) -> PoolId {
+        self.figure(group).pool
+    }
+
+    pub fn of_pool(&self, pool: PoolId) -> u64 {
+        self.ranking(pool).total_bytes.try_into().unwrap_or(u64::MAX)
+    }
+
+    pub fn ranking(&self, pool: PoolId) -> &Ranking {
+        static EMPTY: Ranking =
+            Ranking { ranked: BTreeSet::new(), ring: BTreeSet::new(), total_bytes: 0, shares: 0 };
+        self.pools.get(&pool).unwrap_or(&EMPTY)
+    }
+
+    /// The group is new, or has changed pools.
+    pub(super) fn enter(&mut self, group: GroupId, pool: PoolId) {
+        let (old, place) = (self.figure(group), (shuffle(group.0.into(), u64::MAX), group));
+        self.pools.entry(old.pool).or_default().ring.remove(&place);
+        self.pools.entry(pool).or_default().ring.insert(place);
+        self.set(group, Figure { pool, ..old });
+    }
+
+    pub(super) fn add(&mut self, group: GroupId, share: u64) {
+        let old = self.figure(group);
+        self.set(group, Figure { bytes: old.bytes + share, shares: old.shares + 1, ..old });
+    }
+
+    pub(super) fn remove(&mut self, group: GroupId, share: u64) {
+        let old = self.figure(group);
+        self.set(group, Figure { bytes: old.bytes - share, shares: old.shares - 1, ..old });
+    }
+
+    fn figure(&self, group: GroupId) -> Figure {
+        self.groups.get(&group).copied().unwrap_or_default()
+    }
+
+    fn set(&mut self, group: GroupId, new: Figure) {
+        if let Some(old) = self.groups.insert(group, new) {
+            let pool = self.pools.entry(old.pool).or_default();
+            pool.ranked.remove(&Provision::new(group, old.bytes));
+            pool.total_bytes -= u128::from(old.bytes);
+            pool.shares -= old.shares;
+        }
+        let pool = self.pools.entry(new.pool).or_default();
+        pool.ranked.insert(Provision::new(group, new.bytes));
+        pool.total_bytes += u128::from(new.bytes);
+        pool.shares += new.shares;
     }
 }

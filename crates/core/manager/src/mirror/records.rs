@@ -8,7 +8,9 @@ use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::{Format, Release, Since};
-use holdfast_map::{Attachments, GatewayId, GroupRecord, LaneId, ShardId, VolumeSpec, WriterId};
+use holdfast_map::{
+    Attachments, GatewayId, GroupRecord, LaneId, PoolId, ShardId, VolumeSpec, WriterId,
+};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::PostedDeletes;
 use holdfast_wire::control::{Enrolment, GatewayInfo, Medium, Starter, Tenure};
@@ -18,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{
-    Birth, Council, Deleted, Electorate, Errand, History, Intent, Notices, Orphans, ProjectRecord,
-    SnapshotId, Tenancy, Trashed,
+    Birth, Council, Deleted, Electorate, Errand, History, Intent, Notices, Orphans, PoolRecord,
+    ProjectRecord, SnapshotId, Tenancy, Trashed,
 };
 
 const PREFIX: &str = "holdfast/";
@@ -59,6 +61,7 @@ pub enum Key {
     ActiveRelease,
     Council,
     ProjectOrphans(u64),
+    Pool(PoolId),
 }
 
 /// When a change is saved in the groups' catalogs, from which a lost map is rebuilt.
@@ -115,6 +118,8 @@ pub enum Record {
     Council(Council),
     /// Since release 3. Of the project with this slot.
     ProjectOrphans(u64, Orphans),
+    /// Since release 4.
+    Pool(PoolRecord),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -134,6 +139,10 @@ pub struct DriveRecord {
     pub starter: Since<3, Starter>,
     /// The drives that were recorded in its slot at its first start, with their counts of starts then.
     pub replaces: Since<3, Vec<(DriveId, u64)>>,
+    /// It never changes. A drive goes to another pool by a format, which gives it a new id.
+    pub pool: Since<4, PoolId>,
+    /// Empty for the default pool, and in a stand-in.
+    pub pool_name: Since<4, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,7 +215,13 @@ impl DriveRecord {
     /// As the drive describes itself. `known` is the record that it has had.
     pub fn enrolling(shard: ShardId, enrolment: &Enrolment, known: Option<&Self>) -> Self {
         let moved = |known: &Self| (known.shard, known.address) != (shard, enrolment.address);
+        let pool = PoolId::named(&enrolment.pool);
         Self {
+            pool: pool.into(),
+            pool_name: Some(&enrolment.pool)
+                .filter(|_| pool != PoolId::DEFAULT)
+                .cloned()
+                .unwrap_or_default(),
             rack: enrolment.rack.clone(),
             server: enrolment.server.clone(),
             slot: enrolment.slot.clone(),
@@ -222,7 +237,7 @@ impl DriveRecord {
     }
 
     /// For a member that a rebuild of the map knows only from its group's route.
-    pub fn stand_in(drive: DriveId, shard: ShardId, address: SocketAddr) -> Self {
+    pub fn stand_in(drive: DriveId, shard: ShardId, address: SocketAddr, pool: PoolId) -> Self {
         let [rack, server, slot] = [(); 3].map(|()| format!("unknown-{drive}"));
         Self {
             rack,
@@ -236,6 +251,8 @@ impl DriveRecord {
             medium: None.into(),
             starter: Since::default(),
             replaces: Since::default(),
+            pool: pool.into(),
+            pool_name: Since::default(),
         }
     }
 
@@ -305,6 +322,7 @@ impl Key {
             Self::Deleted(_) => Saving::Afterwards,
             Self::Orphans | Self::ProjectOrphans(_) => Saving::Afterwards,
             Self::Project(_) | Self::ActiveRelease | Self::Council => Saving::First,
+            Self::Pool(_) => Saving::First,
             Self::Tally(_) => Saving::Never,
             Self::Group(_) | Self::Announcement | Self::Intent(_) => Saving::Never,
             Self::PostedDeletes => Saving::Never,
@@ -340,6 +358,7 @@ impl Key {
             ("purges", id) => Self::Purge(VolumeId(id.parse().ok()?)),
             ("deleted", share) => Self::Deleted(share.parse().ok()?),
             ("projects", slot) => Self::Project(u64::from_str_radix(slot, 16).ok()?),
+            ("pools", id) => Self::Pool(PoolId(u32::from_str_radix(id, 16).ok()?)),
             ("tallies", slot) => Self::Tally(u64::from_str_radix(slot, 16).ok()?),
             ("last-volume", "") => Self::LastVolume,
             ("scrub-round", "") => Self::ScrubRound,
@@ -374,6 +393,7 @@ impl fmt::Display for Key {
             Self::Purge(id) => write!(f, "{PREFIX}purges/{}", id.0),
             Self::Deleted(share) => write!(f, "{PREFIX}deleted/{share}"),
             Self::Project(slot) => write!(f, "{PREFIX}projects/{slot:x}"),
+            Self::Pool(id) => write!(f, "{PREFIX}pools/{:x}", id.0),
             Self::Tally(slot) => write!(f, "{PREFIX}tallies/{slot:x}"),
             Self::LastVolume => write!(f, "{PREFIX}last-volume"),
             Self::ScrubRound => write!(f, "{PREFIX}scrub-round"),
@@ -407,6 +427,7 @@ impl Record {
             Self::Purge(id, _) => Key::Purge(*id),
             Self::Deleted(share, _) => Key::Deleted(*share),
             Self::Project(project) => Key::Project(ProjectRecord::slot(&project.name)),
+            Self::Pool(pool) => Key::Pool(pool.id()),
             Self::Tally(slot) => Key::Tally(*slot),
             Self::LastVolume(_) => Key::LastVolume,
             Self::ScrubRound(_) => Key::ScrubRound,

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::placements::Placements;
+use super::pools::Pools;
 use super::served::Served;
 use super::{Key, Leftovers, Mirror};
 
@@ -14,12 +15,16 @@ impl Mirror {
         for (&id, volume) in self.volumes.iter() {
             served.enter(volume, self.modified(Key::Volume(id)));
         }
-        assert_eq!(self.served, served);
+        assert_eq!(*self.served, served);
         for (&id, drive) in self.drives.iter() {
             placements.move_drive(id, None, drive.shard.server);
         }
         self.groups.values().for_each(|group| placements.change_group(None, group));
-        assert_eq!(self.placements, placements);
+        assert_eq!(*self.placements, placements);
+        let mut pools = Pools::default();
+        self.drives.iter().for_each(|(&id, it)| pools.move_drive(id, None, *it.pool));
+        self.groups.iter().for_each(|(&id, it)| pools.move_group(id, None, *it.pool));
+        assert_eq!(*self.pools, pools);
         let irregular = self.groups.values().filter(|it| !self.is_regular(it));
         assert!(self.summaries.irregular().eq(irregular.map(|it| it.id)));
         let unsettled = self.volumes.values().filter(|it| it.history.leftovers != Leftovers::None);

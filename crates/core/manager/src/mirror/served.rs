@@ -20,10 +20,10 @@ const ATTACHMENT_BYTES: usize = 96;
 const SOURCE_BYTES: usize = 256;
 pub const RUN_BYTES: usize = 10;
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Served(BTreeMap<GatewayId, AtGateway>);
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct AtGateway {
     /// By the id of the attached volume, or of the export.
     entries: BTreeMap<VolumeId, Entry>,

@@ -32,6 +32,7 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::Volume(volume) => is_sound_volume(volume, keys),
         Record::Purge(_, purge) => all_exist(&purge.groups, keys),
         Record::Deleted(..) | Record::Project(_) | Record::Tally(_) => true,
+        Record::Pool(_) => true,
         Record::ActiveRelease(release) => *release > holdfast_format::Release::ONE,
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
         Record::RevisionBase(revision) | Record::Horizon(revision) => *revision < MOST_COUNTED,
@@ -55,6 +56,7 @@ fn is_sound_group(group: &GroupRecord, keys: &BTreeSet<Key>) -> bool {
     let drives: BTreeSet<_> = group.members.iter().map(|member| member.drive).collect();
     group.id.0 < MOST_GROUPS
         && (1..MOST_COUNTED_IN_32_BITS).contains(&group.config)
+        && *group.advice < MOST_COUNTED_IN_32_BITS
         && drives.len() == group.members.len()
         && drives.contains(&group.primary)
         && group.drives().all(|drive| keys.contains(&Key::Drive(drive)))

@@ -10,6 +10,7 @@ use holdfast_map::GroupRecord;
 
 use super::Mirror;
 use crate::COPIES;
+use crate::lending::Lent;
 
 #[derive(Clone, Copy, Default)]
 pub struct Summary {
@@ -19,9 +20,9 @@ pub struct Summary {
     pub is_regular: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Summaries {
-    by_number: Vec<Summary>,
+    by_number: Lent<Vec<Summary>>,
     irregular: BTreeSet<GroupId>,
 }
 
@@ -53,10 +54,11 @@ impl Mirror {
     }
 
     pub(super) fn summarise(&mut self, id: GroupId) {
+        self.news.stirred.insert(id);
         let group = &self.groups[&id];
-        // Its drives are fixed within a config and their `moves` only rise, so the sum does too.
+        // Its drives are fixed within an edition and their `moves` only rise, so the sum does too.
         let drives = group.drives().filter_map(|drive| self.drives.get(&drive));
-        let freshness = (group.config, drives.map(|drive| drive.moves).sum());
+        let freshness = (group.config, group.sites_revision(drives.map(|it| it.moves).sum()));
         self.summaries.set(id, Summary { freshness, is_regular: self.is_regular(group) });
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use holdfast_format::Release;
 use holdfast_map::{COPIES, GroupRecord, MIN_COUNTED};
 
-use super::{GatewayRecord, Mirror, Record, VolumeRecord};
+use super::{DriveRecord, GatewayRecord, Mirror, Record, VolumeRecord};
 
 type Verdict = Result<(), String>;
 
@@ -25,16 +25,26 @@ impl Mirror {
             Record::Drive(id, new) => {
                 let old = self.drives.get(id);
                 must!(old.is_none_or(|old| new.starts >= old.starts), "{id}'s starts fell");
+                let is_known = |it: &&DriveRecord| !it.is_stand_in();
+                must!(
+                    old.filter(is_known).is_none_or(|it| it.pool == new.pool),
+                    "{id} changed pools"
+                );
             }
             Record::Group(new) => {
                 self.groups.get(&new.id).map_or(Ok(()), |old| check_group(old, new))?;
+                self.check_pool_of_drives(new)?;
             }
             Record::Gateway(new) => {
                 self.gateways.get(&new.id()).map_or(Ok(()), |old| check_gateway(old, new))?;
             }
-            Record::Volume(new) => {
-                self.volumes.get(&new.spec.id).map_or(Ok(()), |old| check_volume(old, new))?;
-            }
+            Record::Volume(new) => match self.volumes.get(&new.spec.id) {
+                Some(old) => check_volume(old, new)?,
+                None => {
+                    let is_in_it = |&it: &_| self.pool_of_group(it) == self.pool_of(new);
+                    must!(new.spec.groups.iter().all(is_in_it), "{} spans pools", new.spec.id);
+                }
+            },
             Record::LastVolume(id) => must!(*id >= self.last_volume, "an id would be reused"),
             Record::ActiveRelease(it) => must!(*it >= self.active_release(), "the release fell"),
             Record::Revoked(serials) => {
@@ -50,11 +60,29 @@ impl Mirror {
         );
         Ok(())
     }
+
+    fn check_pool_of_drives(&self, new: &GroupRecord) -> Verdict {
+        let old = self.groups.get(&new.id);
+        let may_leave =
+            |old: &GroupRecord| self.is_deleted_pool(*old.pool) && self.provisions.of(old.id) == 0;
+        must!(
+            old.is_none_or(|old| old.pool == new.pool || may_leave(old)),
+            "{} changed pools",
+            new.id
+        );
+        for drive in new.drives().filter(|&it| old.is_none_or(|old| !old.lists(it))) {
+            let is_of_its_pool = self.pool_of_drive(drive).is_none_or(|it| it == *new.pool);
+            must!(is_of_its_pool, "{} would list {drive}, which is of another pool", new.id);
+        }
+        Ok(())
+    }
 }
 
 fn check_group(old: &GroupRecord, new: &GroupRecord) -> Verdict {
     let id = new.id;
-    must!(new.config > old.config, "{id} changed without a new config");
+    let is_advice =
+        new.config == old.config && new.advice > old.advice && new.differs_only_in_advice(old);
+    must!(new.config > old.config || is_advice, "{id} changed without a new config");
     must!(new.origin == old.origin, "{id} was founded anew");
     let has_distinct_members = |group: &GroupRecord| {
         let drives: BTreeSet<_> = group.members.iter().map(|member| member.drive).collect();
@@ -165,6 +193,17 @@ mod tests {
         let mut next = GroupRecord { config: 2, ..group() };
         next.members.pop();
         assert!(check_group(&group(), &next).unwrap_err().contains("lost a counted copy"));
+    }
+
+    #[test]
+    fn a_group_lists_no_drive_of_another_pool() {
+        let (mut map, fast) = (Mirror::default(), holdfast_map::PoolId::named("fast"));
+        let shard = crate::map_rebuild::UNKNOWN_SHARD;
+        let drive = DriveRecord::stand_in(DriveId(4), shard, ([127, 0, 0, 1], 1).into(), fast);
+        map.drives.insert(DriveId(4), drive);
+        let mixed = GroupRecord { standbys: vec![DriveId(4)], ..group() };
+        assert!(map.put(Record::Group(mixed)).flaw().unwrap().contains("of another pool"));
+        assert_eq!(map.put(Record::Group(group())).flaw(), None);
     }
 
     #[test]

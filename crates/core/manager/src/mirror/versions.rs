@@ -18,7 +18,7 @@ const MOST_SENT: usize = 32;
 /// Twice as many revisions as can have been made without any surveyed drive hearing of them.
 pub const REBUILD_MARGIN: Revision = 1 << 32;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Versions {
     horizon: Revision,
     by_writer: BTreeMap<WriterId, LastChanges>,

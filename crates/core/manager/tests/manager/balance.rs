@@ -80,6 +80,30 @@ impl World {
 }
 
 #[test]
+fn a_survey_that_is_overtaken_undoes_no_change_of_a_group() {
+    let mut world = World::healthy(3, 6, 2);
+    world.managers.truncate(1);
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    for _ in 0..3 {
+        world.managers[0].holds_looks = true;
+        world.run(2);
+        world.managers[0].holds_looks = false;
+        world.tick();
+        // The survey waited behind that look, and is under way now.
+        world.managers[0].holds_looks = true;
+        for mut group in world.groups() {
+            group.config += 2;
+            world.put_group(&group);
+        }
+        world.tick();
+        world.managers[0].holds_looks = false;
+        world.run(1);
+    }
+    world.run_until_balanced(120);
+    assert_eq!(world.load(world.servers[0].bays[0].drive), 0);
+}
+
+#[test]
 fn the_order_in_which_drives_arrive_leaves_no_trace() {
     for first in 3..=6 {
         let mut world = World::healthy(3, first, 2);

@@ -63,6 +63,21 @@ fn an_overload_neither_uses_up_a_probation_nor_ends_it() {
 }
 
 #[test]
+fn an_overload_of_the_drives_convicts_none_and_uses_up_no_probation() {
+    let full =
+        |_, to: usize, _| Lateness { in_drive: if to == 1 { GRAVE } else { QUEUED }, ..PUNCTUAL };
+    let mut world = World::healthy(3, 6, 1);
+    run(&mut world, 30, &full);
+    assert_eq!(blamed(&mut world), []);
+    run(&mut world, 10, &all_well);
+    run(&mut world, 8, &server0_limps);
+    world.script.slow_catch_up = true;
+    let before = world.groups();
+    run(&mut world, GRACE_S * 3, &full);
+    assert_eq!(world.groups(), before);
+}
+
+#[test]
 fn drops_during_an_overload_are_never_held_against_anybody() {
     let mut world = World::healthy(3, 6, 2);
     for drops in 1..=6 {

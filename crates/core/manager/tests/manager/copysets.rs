@@ -477,9 +477,10 @@ fn restarted_managers_do_not_wait_for_drives_that_no_group_needs() {
 
 #[test]
 fn a_large_cluster_gives_fewer_groups_to_all_but_large_volumes() {
-    for (servers, expected) in [(15, [16, 16, 16]), (30, [8, 8, 16]), (60, [4, 8, 16])] {
+    for (servers, expected) in [(15, [32, 16, 16]), (30, [32, 8, 8]), (60, [32, 8, 4])] {
         let mut world = World::healthy(15, servers, 12);
-        let groups = [500, 1024, 4096].map(|gibibytes| {
+        // The first is more than these small drives hold, so their size counts for none of the three.
+        let groups = [4096, 1024, 500].map(|gibibytes| {
             let request = create(&format!("v{gibibytes}"), gibibytes << 30, gibibytes);
             world.volume(0, request).groups.len()
         });

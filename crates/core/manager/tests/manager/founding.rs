@@ -74,7 +74,11 @@ fn a_drive_of_a_middling_cluster_has_other_partners_in_nearly_every_group() {
 /// 300 servers of 12 drives in 15 racks, with three managers founding at once.
 #[test]
 fn a_large_fleet_is_filled_evenly() {
-    let mut world = World::healthy(15, 300, 12);
+    let mut world = World::new(15, 300, 12);
+    // On smaller drives than Harrowgate's, these volumes would count as large.
+    let bays = world.servers.iter_mut().flat_map(|it| &mut it.bays);
+    bays.for_each(|bay| bay.blocks = 15_000_000_000_000 / 4096);
+    world.run_until_healthy(20);
     let groups = world.groups();
     assert_eq!(partners_in_an_even_fleet(&world), (6, 6));
     let copysets = tally(groups.iter().map(|group| BTreeSet::from_iter(group.counted())));

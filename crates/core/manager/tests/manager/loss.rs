@@ -332,6 +332,26 @@ fn a_volume_is_saved_again_after_a_loss_although_its_record_changes_meanwhile() 
     assert_eq!(world.etcd.revision(), revision, "it is saved for ever");
 }
 
+#[test]
+fn a_volume_is_saved_again_after_a_loss_although_every_manager_restarts_first() {
+    let mut world = World::healthy(3, 3, 1);
+    let subject = Subject::Volume(world.volume(0, create("db", 1 << 30, 1)).id);
+    world.run(2);
+    world.catalogs.entries.retain(|key, _| key.1 != subject);
+    for mut group in world.groups() {
+        group.config += 1;
+        group.history_from = group.config;
+        world.put_group(&group);
+    }
+    world.managers.fill_with(|| crate::world::ManagerNode::new(world.now));
+    world.run(10);
+    assert!(world.catalogs.entries.keys().any(|key| key.1 == subject));
+
+    let revision = world.etcd.revision();
+    world.run(5);
+    assert_eq!(world.etcd.revision(), revision, "it is saved for ever");
+}
+
 /// Its witness may be about to bring an old copy up to date.
 #[test]
 fn a_lone_survivor_is_not_given_up_while_its_witness_reports_no_stall() {
@@ -860,7 +880,7 @@ fn no_copy_is_moved_to_a_drive_that_is_left_alone() {
     assert_eq!(world.groups()[0].member(leaving), None);
 }
 
-/// A new config makes the survivor peer again. Until it finds that it is still stalled, the group seems
+/// A new record makes the survivor peer again. Until it finds that it is still stalled, the group seems
 /// to need no decision, although `--all` has just seen it in status.
 #[test]
 fn trust_survivor_does_not_pass_over_a_group_whose_record_has_just_changed() {
@@ -868,13 +888,13 @@ fn trust_survivor_does_not_pass_over_a_group_whose_record_has_just_changed() {
     let (_, server) = stall_without_the_third_copy(&mut world);
     assert!(world.status(0).groups_with_survivor.contains(&GroupId(0)));
 
-    let config = world.groups()[0].config;
+    let edition = world.groups()[0].edition();
     let place = Place { kind: PlaceKind::Server, name: world.servers[server].name.clone() };
     let maintenance = Maintenance { seconds: 600, token: Some(1) };
     world.ask(0, Request::StartMaintenance { place, maintenance });
     let has_changed = (0..500).any(|_| {
         world.tick();
-        world.groups()[0].config > config
+        world.groups()[0].edition() > edition
     });
     assert!(has_changed);
     let stall = world.script.primaries_say.replace(CopyState::Peering);

@@ -34,6 +34,7 @@ pub fn create_in(project: &str, name: &str) -> Request {
 
 fn set_volumes(name: &str, most: Option<u64>) -> Request {
     let settings = ProjectSettings {
+        tier_quotas: Default::default(),
         quota: NewQuota { volumes: Some(most), ..NewQuota::default() },
         trash_seconds: None,
     };

@@ -48,6 +48,7 @@ pub struct Bay {
     pub is_duplicate: bool,
     pub starter: Starter,
     pub past: Past,
+    pub pool: &'static str,
     /// What it names in its reports.
     pub start: Start,
     pub map_versions: KnownVersions,
@@ -98,6 +99,7 @@ pub struct Script {
     pub uncounted_say: Option<CopyState>,
     /// Servers only save catalog entries.
     pub nobody_reports: bool,
+    pub nobody_proposes: bool,
     /// Standbys report their routes, and so are not sent them again and again.
     pub standbys_report: bool,
     /// Every copy lacks a block, and has yet to ask these drives for it.
@@ -139,6 +141,7 @@ impl Bay {
             medium: Medium(0),
             is_duplicate: false,
             starter: Starter::default(),
+            pool: "",
             past: Past::default(),
             start: Start::UNNAMED,
             map_versions: KnownVersions::default(),
@@ -309,8 +312,8 @@ impl Server {
         for route in routes {
             assert!(route.is_sound());
             let known = self.routes.entry(route.record.id).or_insert(route.clone());
-            if route.record.config == known.record.config {
-                assert_eq!(route.record, known.record, "one config has two records");
+            if route.record.edition() == known.record.edition() {
+                assert_eq!(route.record, known.record, "one edition has two records");
             }
             if route.freshness() > known.freshness() {
                 *known = route;
@@ -326,6 +329,7 @@ impl Server {
             is_duplicate: bay.is_duplicate,
             starter: bay.starter.into(),
             past: bay.past.into(),
+            pool: bay.pool.to_owned().into(),
             map_versions: bay.map_versions,
             nonce: bay.starts,
             server: self.name.clone(),
@@ -358,6 +362,7 @@ impl Server {
             led.filter(|it| self.awaits_endorsement(it)).map(|it| ToManager::AskToEndorse(it.id)),
         );
         let counted = self.routes.values().filter(|route| route.record.counted().any(is_ours));
+        let counted = counted.filter(|_| !script.nobody_proposes);
         let proposals = counted.filter_map(|route| proposal(&route.record, working, script));
         let ours = |proposal: &Proposal| self.working().any(|drive| drive == proposal.primary);
         requests.push(proposing(proposals.filter(ours).collect()));
@@ -413,6 +418,7 @@ impl Server {
         let describe = |(index, bay): (usize, &Bay)| DriveReport {
             start: bay.start,
             blocks_beyond: 0,
+            tears: Default::default(),
             arrival: bay.is_identified.then_some(Arrival { drive: bay.drive, is_admitted: true }),
             slot: format!("slot{index}"),
             drive: bay.is_open.then_some(bay.drive),

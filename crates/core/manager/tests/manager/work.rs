@@ -3,6 +3,7 @@
 use holdfast_manager::api::{Attach, Request, Response, VolumeState};
 use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::control::{self, CopyState, LaneReport, Sequel, ToManager};
+use holdfast_wire::{Message, Node};
 
 use crate::server::proposing;
 use crate::volumes::{lane, start, volume_report};
@@ -65,6 +66,20 @@ fn an_attach_reads_as_much_however_many_volumes_its_gateway_has() {
 }
 
 #[test]
+fn a_list_of_jobs_reads_as_much_however_many_volumes_there_are() {
+    let [few, many] = [10, 1000].map(|volumes| {
+        let mut world = world_with(volumes, 0);
+        let list = Request::Job(holdfast_manager::api::JobRequest::List(Default::default()));
+        let busy = records_read(&mut world, |world| {
+            (0..100).for_each(|_| _ = world.ask(0, list.clone()));
+            world.run(4);
+        });
+        busy.saturating_sub(records_read(&mut world, |world| world.run(4))) / 100
+    });
+    assert!(few > 0 && many <= few * 2, "{few} records, and then {many}");
+}
+
+#[test]
 fn a_report_reads_as_much_however_many_servers_there_are() {
     let [few, many] = [12, 60].map(|servers| {
         let mut world = World::healthy(6, servers, 4);
@@ -101,8 +116,10 @@ fn calls_for_the_status_share_one_look_and_wait_for_a_failover() {
     world.run(2);
     let status = || Request::Status { fresh: false };
     let one = records_read(&mut world, |world| drop(world.managers[0].core.status(world.now)));
-    let many = records_read(&mut world, |world| call_at_once(world, (0..50).map(|_| status())));
-    assert!(many < one * 3, "{one} records, and then {many}");
+    let before = world.managers[0].records_read_aside;
+    call_at_once(&mut world, (0..50).map(|_| status()));
+    let many = world.managers[0].records_read_aside - before;
+    assert!(one <= many && many < one * 3, "{one} records, and then {many}");
 
     let call = world.ask(0, status());
     for number in 0..20 {
@@ -111,6 +128,76 @@ fn calls_for_the_status_share_one_look_and_wait_for_a_failover() {
     }
     assert!(world.answer_if_given(call).is_none());
     assert!(matches!(world.answer(call), Ok(Response::Status(_))));
+}
+
+#[test]
+fn the_deciding_thread_reads_as_much_for_a_status_however_many_servers_there_are() {
+    let [few, many] = [12, 60].map(|servers| {
+        let mut world = World::healthy(6, servers, 4);
+        world.script.nobody_reports = true;
+        // Whatever the reports have put on its agenda.
+        (0..30).for_each(|_| world.tick());
+        let mut read = |act: &dyn Fn(&mut World)| {
+            records_read(&mut world, |world| {
+                act(world);
+                (0..10).for_each(|_| world.tick());
+            })
+        };
+        let asked = read(&|world| _ = world.ask(0, Request::Status { fresh: false }));
+        let looked = asked.saturating_sub(read(&|_| {}));
+        (looked, records_read(&mut world, |world| drop(world.managers[0].core.status(world.now))))
+    });
+    assert!(many.1 > few.1 * 4 && many.0 < few.1 / 2, "{few:?} records, and then {many:?}");
+}
+
+#[test]
+fn a_failover_and_a_command_go_on_while_a_look_is_under_way() {
+    let mut world = world_with(1, 0);
+    let config = world.groups()[0].config;
+    world.managers[0].holds_looks = true;
+    let call = world.ask(0, Request::Status { fresh: false });
+    world.run(1);
+    propose_a_drop(&mut world, 0);
+    world.tick();
+    assert_eq!(world.groups()[0].config, config + 1);
+    world.call(0, attach(0)).unwrap();
+    assert!(world.answer_if_given(call).is_none());
+    world.managers[0].holds_looks = false;
+    assert!(matches!(world.answer(call), Ok(Response::Status(_))));
+}
+
+#[test]
+fn only_copies_that_have_changed_are_checked_however_many_there_are() {
+    for servers in [12, 60] {
+        let mut world = World::healthy(6, servers, 4);
+        world.script.standbys_report = true;
+        world.run(30);
+        let mut checked = |act: &dyn Fn(&mut World)| {
+            let before = world.managers[0].core.copies_checked();
+            act(&mut world);
+            world.run(3);
+            world.managers[0].core.copies_checked() - before
+        };
+        assert_eq!(checked(&|_| {}), 0);
+        let after_a_drop = checked(&|world| propose_a_drop(world, 0));
+        assert!((5..=30).contains(&after_a_drop), "{after_a_drop} among {servers} servers");
+    }
+}
+
+#[test]
+fn a_manager_that_has_missed_a_report_asks_for_a_whole_one() {
+    let mut world = world_with(1, 1);
+    let working = world.servers.iter().flat_map(|it| it.working()).collect();
+    let sequel = Sequel { number: 9, follows: Some(8) }.into();
+    let report = control::Report { sequel, ..world.servers[0].report(&working, &world.script) };
+    for (from, message) in [
+        (Endpoint::Shard(world.servers[0].id), ToManager::Report(report)),
+        (Endpoint::Lane(lane("a")), ToManager::LaneReport(LaneReport { sequel, ..<_>::default() })),
+    ] {
+        world.tell(0, from, message);
+        let mut sent = std::iter::from_fn(|| world.managers[0].core.poll_message());
+        assert!(sent.any(|it| it.to == from && matches!(it.message, Message::Ping { .. })));
+    }
 }
 
 #[test]

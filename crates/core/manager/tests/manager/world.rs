@@ -1,17 +1,18 @@
 //! Carries messages between the managers, etcd and the servers, in steps of virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_block::{DriveId, Time};
 use holdfast_manager::api::{self, NewVolume, Request, Response, Status, VolumeInfo};
 use holdfast_manager::etcd::{self, Event, Revision};
-use holdfast_manager::{Config, Manager};
+use holdfast_manager::{Config, Look, Manager};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ManagerId, PermitKey};
-use holdfast_wire::control::{FromManager, ToManager};
+use holdfast_wire::control::{DriveReport, FromManager, Report, ToManager};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::{Message, Node};
 
+use crate::busy_fleet::Work;
 use crate::catalogs::Catalogs;
 use crate::etcd::Etcd;
 use crate::server::{Script, Server};
@@ -50,6 +51,14 @@ pub struct ManagerNode {
     pub is_mute: bool,
     /// It is so busy that it acts only once in so many ticks.
     pub ticks_per_turn: usize,
+    pub work: Work,
+    /// It is handed back in the next turn, or as soon after that as `holds_looks` is off.
+    look: Option<Look>,
+    pub holds_looks: bool,
+    /// By the looks that have been handed back.
+    pub records_read_aside: u64,
+    /// From each server. It is told only changes from then on, so every test shows that it passes nothing over.
+    last_reports: BTreeMap<Endpoint, Report>,
     has_read_its_file: bool,
 }
 
@@ -101,16 +110,58 @@ impl ManagerNode {
             is_walled_off: false,
             is_mute: false,
             ticks_per_turn: 1,
+            work: Work::default(),
+            look: None,
+            holds_looks: false,
+            records_read_aside: 0,
+            last_reports: BTreeMap::new(),
             has_read_its_file: false,
         }
     }
 
     fn hear(&mut self, now: Time, from: Endpoint, message: Message) {
-        self.core.handle_message(now, from, message);
+        self.timed(|it| it.handle_message(now, from, message));
+    }
+
+    fn hear_report(&mut self, now: Time, from: Endpoint, mut report: Report) {
+        report.drives.iter_mut().for_each(|it| it.copies.sort_by_key(|it| it.group));
+        let sizes = |it: &Report| {
+            let copies = it.drives.iter().flat_map(|it: &DriveReport| &it.copies);
+            Vec::from_iter(copies.map(|it| (it.head, it.blocks)))
+        };
+        let last = self.last_reports.insert(from, report.clone());
+        let last = last.filter(|it| sizes(it) == sizes(&report));
+        if let Some(mut changes) = last.and_then(|it| report.changes_since(&it)) {
+            changes.drives.iter_mut().zip(report.drives).for_each(|(it, all)| it.marks = all.marks);
+            report = changes;
+        }
+        self.hear(now, from, Message::ToManager(ToManager::Report(report)));
+    }
+
+    fn take_turn(&mut self, now: Time) {
+        if let Some(look) = self.look.take_if(|_| !self.holds_looks) {
+            let began = Instant::now();
+            let findings = look.take();
+            self.work.aside += began.elapsed();
+            self.records_read_aside += findings.records_read;
+            self.timed(|it| it.handle_findings(now, findings));
+        }
+        let mut look = None;
+        self.timed(|it| {
+            it.advance(now);
+            look = it.poll_look(now);
+        });
+        self.look = self.look.take().or(look);
+    }
+
+    fn timed(&mut self, act: impl FnOnce(&mut Manager)) {
+        let began = Instant::now();
+        act(&mut self.core);
+        self.work.add(began);
     }
 
     fn hear_etcd(&mut self, now: Time, event: Event) {
-        self.core.handle_etcd(now, event);
+        self.timed(|it| it.handle_etcd(now, event));
     }
 
     fn exchange(&mut self, now: Time, etcd: &mut Etcd) {
@@ -212,21 +263,24 @@ impl World {
                 continue;
             }
             let from = Endpoint::Shard(server.id);
-            let report = ToManager::Report(server.report(working, &self.script));
+            let report = server.report(working, &self.script);
             let (requests, nodes) = (server.requests(working, &self.script), self.managers.len());
             for (number, node) in self.managers.iter_mut().enumerate() {
                 let is_its_turn = (phase / 50 + index) % nodes == number;
                 let asked = (requests.iter())
                     .filter(|it| is_its_turn || matches!(it, ToManager::AskToEndorse(_)));
                 let is_heard = !node.deaf_to.contains(&index);
-                for message in asked.chain([&report]).filter(|_| is_heard) {
+                for message in asked.filter(|_| is_heard) {
                     node.hear(self.now, from, Message::ToManager(message.clone()));
+                }
+                if is_heard {
+                    node.hear_report(self.now, from, report.clone());
                 }
             }
         }
         // All plan before any is heard by etcd, so that they collide.
         let has_turn = |node: &&mut ManagerNode| self.ticks.is_multiple_of(node.ticks_per_turn);
-        self.managers.iter_mut().filter(has_turn).for_each(|node| node.core.advance(self.now));
+        self.managers.iter_mut().filter(has_turn).for_each(|node| node.take_turn(self.now));
         for number in 0..self.managers.len() {
             let owner = if self.managers[number].shares_the_fork { 2 } else { number };
             let mut fork = self.managers[owner].fork.take();
@@ -264,6 +318,7 @@ impl World {
                     }
                 }
                 (from, Some(_), Message::Ping { sent }) => {
+                    node.last_reports.remove(&from);
                     node.hear(self.now, from, Message::Pong { sent });
                 }
                 _ => {}
@@ -302,6 +357,9 @@ impl World {
     }
 
     pub fn tell(&mut self, manager: usize, from: Endpoint, message: ToManager) {
+        if matches!(message, ToManager::Report(_)) {
+            self.managers[manager].last_reports.remove(&from);
+        }
         self.managers[manager].hear(self.now, from, Message::ToManager(message));
     }
 

@@ -19,6 +19,7 @@ pub struct Applier {
     incarnation: u64,
     _presence: Presence,
     epoch: Epoch,
+    changes: u32,
     /// `held`, `durable` and `echo` run ahead of the last ack.
     progress: CopyProgress,
     /// As of the last ack.
@@ -45,12 +46,19 @@ struct Unflushed {
 pub struct Position {
     pub epoch: Epoch,
     pub held: u64,
+    /// Of members, among those operations.
+    pub changes: u32,
 }
 
 impl Position {
+    /// Of the last operation, or else the start of the epoch.
+    pub fn version(self) -> Version {
+        self.epoch.at_after(self.held, self.changes)
+    }
+
     /// Whether the write of this version lies behind us, so that it will not arrive by itself.
     pub fn has_passed(self, version: Version) -> bool {
-        version <= self.epoch.at(self.held)
+        version <= self.version()
     }
 }
 
@@ -63,13 +71,18 @@ pub enum Fault {
 }
 
 impl Applier {
-    /// It takes the epoch's operations after this one.
-    pub fn start(cx: &impl CopyHost, epoch: Epoch, incarnation: u64, after: u64) -> Self {
+    /// It takes its epoch's operations from there on.
+    pub fn start(
+        cx: &impl CopyHost,
+        Position { epoch, held, changes }: Position,
+        incarnation: u64,
+    ) -> Self {
         Self {
             incarnation,
             _presence: cx.presence(),
             epoch,
-            progress: CopyProgress::starting_after(after),
+            changes,
+            progress: CopyProgress::starting_after(held),
             space: Space::default(),
             unflushed: VecDeque::new(),
             credits: Credits::default(),
@@ -88,7 +101,7 @@ impl Applier {
     }
 
     pub fn position(&self) -> Position {
-        Position { epoch: self.epoch, held: self.progress.held }
+        Position { epoch: self.epoch, held: self.progress.held, changes: self.changes }
     }
 
     pub fn settled(&self) -> Version {
@@ -168,6 +181,11 @@ impl Applier {
         })
     }
 
+    /// The next operation is a change of members.
+    pub fn count_change(&mut self) {
+        self.changes += 1;
+    }
+
     /// Any operation, of so many blocks. `submit` must give it to the store, with its version as the
     /// head, and is told the terms on which the store may keep what lies beneath.
     pub fn apply<Host: CopyHost>(
@@ -182,7 +200,8 @@ impl Applier {
         }
         assert!(sequence > self.progress.held, "an operation is applied only once");
         let terms = Unsettled { settled: self.settled, complete_through: None };
-        let ticket = submit(cx, self.epoch.at(sequence), terms).map_err(Fault::Store)?;
+        let ticket =
+            submit(cx, self.epoch.at_after(sequence, self.changes), terms).map_err(Fault::Store)?;
         self.progress.held = sequence;
         let (credits_used, applied) = (self.credits.used(), cx.now());
         self.unflushed.push_back(Unflushed { ticket, sequence, credits_used, applied });

@@ -1,7 +1,7 @@
 //! The orders for a copy that writes do not wait for. Each stays here until it is saved, and then
 //! until the copy has credits for it.
 //!
-//! Invariant: nothing leaves before it is saved. The copy could not take such a write back, so if a
+//! Invariant: nothing leaves before it is saved, unless writes are to wait for the copy. Otherwise it could not take such a write back, so if a
 //! power cut undid it elsewhere, the saved block beneath would be gone from this copy. Operations
 //! leave in the order in which they were numbered, with none left out. Once one has not fitted,
 //! nothing leaves any more, and the copy must be dismissed.
@@ -76,6 +76,12 @@ impl Backlog {
     pub fn next_blocks(&self) -> Option<u64> {
         let (header, operation) = self.operations.front().filter(|_| !self.has_overflowed)?;
         self.is_saved(header.sequence).then(|| operation.data_blocks())
+    }
+
+    /// The credits that all of it needs, saved or not. `None` if it could not all leave.
+    pub(super) fn all_blocks(&self) -> Option<u64> {
+        let blocks = self.operations.iter().map(|(_, operation)| operation.data_blocks());
+        (self.has_begun() && !self.has_overflowed).then(|| blocks.sum())
     }
 
     pub(super) fn pop(&mut self) -> Option<(AppendHeader, Operation)> {

@@ -68,7 +68,8 @@ impl Checks {
         let Some(as_of) = oldest.flatten() else { return };
         while let Some(check) = self.waiting.pop_front_if(|it| it.needs() <= as_of) {
             let (epoch, id, age) = (sequencer.epoch(), check.id, check.arrived - as_of);
-            cx.reply(check.lane, check.stream, Reply::Checked { epoch, id, age });
+            let stints = sequencer.stints_since(Time(0)).into();
+            cx.reply(check.lane, check.stream, Reply::Checked { epoch, id, age, stints });
         }
     }
 

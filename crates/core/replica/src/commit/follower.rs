@@ -29,6 +29,8 @@ pub struct Follower {
     pub(super) wanted: u64,
     /// The `settled` that it was last prodded with.
     pub(super) told_settled: Version,
+    /// The first operation that has waited for it since it was numbered.
+    pub(super) awaited_from: u64,
     /// When it last said something or was prodded to.
     quiet_since: Time,
 }
@@ -55,6 +57,11 @@ impl Follower {
         follower
     }
 
+    /// The last primary has told the copy to follow.
+    pub fn inherit(now: Time, epoch: Epoch, copy: (DriveId, u64)) -> Self {
+        Self::new(now, epoch, copy, &Follow { may_use_headroom: true, ..Follow::default() })
+    }
+
     pub(super) fn new(
         now: Time,
         epoch: Epoch,
@@ -73,6 +80,7 @@ impl Follower {
             spent: 0,
             wanted: 0,
             told_settled: Version::ZERO,
+            awaited_from: 0,
             quiet_since: now,
         }
     }
@@ -145,7 +153,7 @@ impl Follower {
         }
     }
 
-    pub(super) fn order(&self, cx: &mut impl PrimaryHost, order: Order) {
+    pub fn order(&self, cx: &mut impl PrimaryHost, order: Order) {
         cx.send(self.drive, self.epoch, Body::Order { incarnation: self.incarnation, order });
     }
 
@@ -229,6 +237,11 @@ impl Follower {
     pub(super) fn word(&self, cx: &impl PrimaryHost) -> Option<Time> {
         let (_, own) = self.word?;
         Some(self.word_of_shard(cx).map_or(own, |shared| shared.max(own)))
+    }
+
+    /// The stint that it last gave, unless that was in answer to an older order.
+    pub(super) fn stint_since(&self, since: Time) -> Option<Stint> {
+        self.word.filter(|&(_, as_of)| as_of >= since).map(|(stint, _)| stint)
     }
 
     /// `None` unless its shard speaks for it.

@@ -18,6 +18,7 @@ use crate::context::{Context, Measurement, Presence, Rare, SaveTime, Tier};
 /// What a primary needs.
 pub trait PrimaryHost {
     fn now(&self) -> Time;
+    fn end_stint(&mut self);
     fn timing(&self) -> &Timing;
     fn send(&mut self, to: DriveId, epoch: Epoch, body: Body);
     fn reply(&mut self, lane: LaneId, stream: StreamId, reply: Reply);
@@ -61,6 +62,10 @@ pub trait CopyHost {
 impl PrimaryHost for Context<'_> {
     fn now(&self) -> Time {
         self.shared.now
+    }
+
+    fn end_stint(&mut self) {
+        self.shared.word.end_stint();
     }
 
     fn timing(&self) -> &Timing {
@@ -161,6 +166,7 @@ impl CopyHost for Context<'_> {
     }
 
     fn save_time(&mut self) -> &mut SaveTime {
+        self.local.save_time.note_round_trip(self.shared.round_trip);
         &mut self.local.save_time
     }
 

@@ -33,4 +33,4 @@ pub use checks::Checks;
 pub use credits::Credits;
 pub use follower::Follower;
 pub use reports::{OpenStreams, Reporter, Reports};
-pub use sequencer::{Activated, Origin, Sequencer, Straggler};
+pub use sequencer::{Activated, Origin, Readiness, Sequencer, Straggler};

@@ -50,6 +50,7 @@ impl Reporter {
             drive_wait: None,
             saved: SavedReceipt::NONE,
             rivals: 0,
+            stints: Default::default(),
         };
         Self { lane, id, serial, received: 0, window_used: 0, progress }
     }
@@ -118,7 +119,8 @@ impl Reporter {
 
     pub fn report(&mut self, cx: &mut impl PrimaryHost, sequencer: &Sequencer) {
         let (rivals, saved) = (cx.rivals_of(self.id.volume), cx.sign_receipt(sequencer.settled()));
-        self.reply(cx, Reply::Progress(Progress { saved, rivals, ..self.progress }));
+        let stints = sequencer.stints_of_all_held().into();
+        self.reply(cx, Reply::Progress(Progress { saved, rivals, stints, ..self.progress }));
         self.progress.drive_wait = None;
     }
 

@@ -3,6 +3,8 @@
 //! Invariant: an operation gets its number only when every awaited drive has room for it. It is held,
 //! or durable, only when it is so on all of those. Other copies get it afterwards.
 
+mod change;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -10,7 +12,10 @@ use holdfast_block::{DriveId, Epoch, ObjectKey, Time, Version, VolumeId};
 use holdfast_map::{MIN_COUNTED, MapVersion};
 use holdfast_wire::peer::{Ack, AppendHeader, Follow, Lineage, Operation, Room, Stint};
 use holdfast_wire::slow_commits::DriveWait;
+use holdfast_wire::stream::Stints;
 
+use self::change::Changes;
+pub use self::change::Readiness;
 use super::backlog::Backlog;
 use super::follower::{Follower, Prodding};
 use super::host::PrimaryHost;
@@ -29,10 +34,13 @@ pub struct Sequencer {
     pub(super) awaited: Vec<Follower>,
     /// A healthy group has none.
     pub(super) trailers: Vec<Trailer>,
+    changes: Changes,
     last: u64,
     /// Operations up to here have been handed out by `next_held` and `next_durable`.
     held: u64,
     durable: u64,
+    /// When the newest of those was sent.
+    held_sent: Time,
     /// Those after `durable`.
     in_flight: VecDeque<InFlight>,
     /// Operations up to here are durable on two awaited drives.
@@ -90,9 +98,11 @@ impl Sequencer {
             lineage,
             awaited: followers,
             trailers: Vec::new(),
+            changes: Changes::none(now),
             last: 0,
             held: 0,
             durable: 0,
+            held_sent: now,
             in_flight: VecDeque::new(),
             twice_durable: 0,
             latency: Duration::ZERO,
@@ -148,6 +158,15 @@ impl Sequencer {
         self.awaited.iter()
     }
 
+    /// Those that the awaited copies have given, in answer to orders that were sent then or later.
+    pub(super) fn stints_since(&self, since: Time) -> Stints {
+        Stints::of(self.awaited().map(|copy| copy.stint_since(since)))
+    }
+
+    pub(super) fn stints_of_all_held(&self) -> Stints {
+        self.stints_since(self.held_sent)
+    }
+
     /// Each with its backlog, unless writes wait for it.
     pub fn followers(&self) -> impl Iterator<Item = (&Follower, Option<&Backlog>)> {
         let trailers = self.trailers.iter().map(|it| (&it.follower, Some(&it.backlog)));
@@ -155,11 +174,16 @@ impl Sequencer {
     }
 
     pub fn follower(&self, drive: DriveId) -> Option<(&Follower, Option<&Backlog>)> {
-        self.followers().find(|(follower, _)| follower.drive() == drive)
+        let leaving = self.leaving().map(|follower| (follower, None));
+        self.followers().chain(leaving).find(|(follower, _)| follower.drive() == drive)
     }
 
-    fn version(&self, sequence: u64) -> Version {
-        if sequence == 0 { self.lineage.last() } else { self.epoch.at(sequence) }
+    /// Of the last saved operation or a later one, which must not be a change that has yet to be numbered.
+    pub fn version(&self, number: u64) -> Version {
+        match number {
+            0 => self.lineage.last(),
+            _ => self.epoch.at_after(number, self.changes.up_to(number)),
+        }
     }
 
     pub fn settled(&self) -> Version {
@@ -185,6 +209,7 @@ impl Sequencer {
     pub fn make_room(&mut self, cx: &mut impl PrimaryHost, blocks: u64) -> bool {
         let header = self.header(cx);
         let mut fits = self.in_flight.len() < MAX_IN_FLIGHT && !self.is_read_only;
+        fits &= !self.changes.holds_writes_back;
         fits &= !self.trailers.iter().any(|it| it.backlog.holds_writes_back());
         for follower in self.awaited.iter_mut().filter(|it| !it.has_room_for(blocks)) {
             fits = false;
@@ -249,7 +274,8 @@ impl Sequencer {
 
     fn follower_mut(&mut self, drive: DriveId, incarnation: u64) -> Option<&mut Follower> {
         let trailers = self.trailers.iter_mut().map(|it| &mut it.follower);
-        self.awaited.iter_mut().chain(trailers).find(|it| it.is(drive, incarnation))
+        let leaving = &mut self.changes.leaving;
+        self.awaited.iter_mut().chain(trailers).chain(leaving).find(|it| it.is(drive, incarnation))
     }
 
     pub fn handle_ack(
@@ -264,7 +290,7 @@ impl Sequencer {
         if ack.durable > ack.held || ack.held > last || ack.durable < follower.durable() {
             return;
         }
-        let first_timed = follower.durable() + 1;
+        let first_timed = follower.awaited_from.max(follower.durable() + 1);
         follower.handle_ack(now, ack);
         if let Some(sent) = ack.echo {
             follower.note_word(cx, ack.stint, Time(sent));
@@ -274,6 +300,7 @@ impl Sequencer {
             return trailer.note_progress(cx);
         }
         self.stopwatch.stop(cx, first_timed..=durable, from, drive_time);
+        self.changes.let_leave();
         self.twice_durable = self.twice_durable.max(self.durable);
         while self.awaited().filter(|it| it.durable() > self.twice_durable).count() >= 2 {
             self.in_flight[(self.twice_durable - self.durable) as usize].twice_durable_at =
@@ -319,23 +346,26 @@ impl Sequencer {
     /// The next operation that every awaited drive has come to hold.
     pub(super) fn next_held(&mut self) -> Option<Origin> {
         self.held = self.held.max(self.durable);
-        if self.held == self.last || self.awaited().any(|follower| follower.held() <= self.held) {
+        let lacks_it = |follower: &Follower| follower.held() <= self.held;
+        if self.held == self.last || self.awaited().any(lacks_it) || self.leaving().any(lacks_it) {
             return None;
         }
         assert!(self.held < self.last, "no copy holds what has no number");
         self.held += 1;
-        Some(self.in_flight[(self.held - self.durable - 1) as usize].origin)
+        let held = &self.in_flight[(self.held - self.durable - 1) as usize];
+        self.held_sent = held.sent;
+        Some(held.origin)
     }
 
     /// The next operation that every awaited drive has durably flushed.
     pub(super) fn next_durable(&mut self, cx: &mut impl PrimaryHost) -> Option<Origin> {
         let has_it = |follower: &Follower| follower.durable() > self.durable;
-        if !self.awaited().all(has_it) {
+        if !self.awaited().all(has_it) || !self.leaving().all(has_it) {
             return None;
         }
         let done = self.in_flight.pop_front()?;
         self.durable += 1;
-        self.latency = cx.now() - done.sent;
+        (self.latency, self.held_sent) = (cx.now() - done.sent, self.held_sent.max(done.sent));
         for trailer in &mut self.trailers {
             trailer.note_saved(cx, self.durable, done.blocks, self.latency);
         }

@@ -1,6 +1,6 @@
 //! A follower that writes do not wait for: it is catching up, or is on probation.
 //!
-//! Invariant: it hears of an operation only once that is saved, and only by way of its backlog.
+//! Invariant: it hears of an operation only by way of its backlog, and only once that is saved or it is to be awaited.
 
 use std::time::Duration;
 
@@ -48,6 +48,16 @@ impl Trailer {
         if self.backlog.has_begun() {
             self.follower.confirm(cx, self.backlog.header_before().unwrap_or(header));
         }
+    }
+
+    /// Sends the whole backlog, for which it must have room. Writes wait for it from this operation on.
+    pub fn into_awaited(self, cx: &mut impl PrimaryHost, from: u64) -> Follower {
+        let Self { mut follower, mut backlog, .. } = self;
+        while let Some(operation) = backlog.pop() {
+            follower.append(cx, operation, true);
+        }
+        follower.awaited_from = from;
+        follower
     }
 
     /// Sends as much of the backlog as is saved and there are credits for, and asks for more credits.

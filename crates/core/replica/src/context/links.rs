@@ -12,30 +12,28 @@
 //! Invariant: a peer is trusted only on answers to our own messages, so a one-way cut is noticed by
 //! whoever waits; and time that we spent stopped ourselves is never held against anyone.
 
+mod delays;
+mod link;
 mod roll_call;
 #[cfg(test)]
 mod tests;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use holdfast_block::{DriveId, Time};
-use holdfast_map::{Endpoint, Route, ShardId, Site};
+use holdfast_block::Time;
+use holdfast_map::{Endpoint, ShardId, Site};
 use holdfast_wire::Message;
 use holdfast_wire::peer::Body;
 use rustc_hash::FxHashMap;
 
+use self::delays::STALL_MARGIN;
+use self::link::Link;
+pub use self::link::Peer;
 use super::{Peak, Post};
 use crate::config::Timing;
 
 /// Half the time after which the transport closes a connection that is not used.
 const KEEP_OPEN_EVERY: Duration = Duration::from_secs(60);
-/// Times the common delay, for which one connection may be stopped. TCP doubles its wait at each loss in a row.
-const STALL_MARGIN: u32 = 16;
-/// The same for all of a server's connections at once.
-const SILENCE_MARGIN: u32 = 4;
-/// One slow peer must not raise it.
-const FEWEST_FOR_A_MEDIAN: usize = 2;
 /// So that a start is not followed by a wave of handshakes.
 const OPENED_PER_TICK: usize = 8;
 
@@ -54,64 +52,8 @@ pub struct Links {
     tick_delays: [Duration; 2],
     /// The last round trip to the quickest manager.
     pub manager_delay: Duration,
-    /// When all connected peers were last pinged together.
+    /// When the roll was last called.
     roll_call: Time,
-}
-
-/// A shard that shares a group with this one.
-#[derive(Clone, Copy)]
-pub struct Peer {
-    pub address: SocketAddr,
-    /// It has a counted copy or a witness of a group that is led from here.
-    pub is_follower: bool,
-    /// A failover would have to wait for it, so the connection is opened beforehand.
-    pub is_kept_open: bool,
-}
-
-impl Peer {
-    /// As the drive `me` sees the route's drives, its own included.
-    pub fn all_in(route: &Route, me: DriveId) -> impl Iterator<Item = (ShardId, Self)> {
-        let record = &route.record;
-        let is_standby = |site: &Site| record.member(site.drive).is_none();
-        // One standby is enough for a failover, and one in our own rack has power as long as we do.
-        let own_rack = record.member(me).map(|member| member.rack);
-        let beside = route.sites.iter().find(|it| is_standby(it) && Some(it.rack) == own_rack);
-        route.sites.iter().map(move |site| {
-            let is_needed =
-                beside.is_none_or(|beside| beside == site || record.member(site.drive).is_some());
-            let is_kept_open = own_rack.is_some() && is_needed;
-            let is_follower = route.record.primary == me && route.record.awaits(site.drive);
-            (site.shard, Self { address: site.address, is_follower, is_kept_open })
-        })
-    }
-}
-
-struct Link {
-    peer: Peer,
-    /// When the latest message that it has echoed was sent.
-    echoed: Time,
-    /// When the first question since its last answer was sent.
-    owed_since: Option<Time>,
-    down_since: Option<Time>,
-    /// It has gone down again without answering, as it does when nothing listens at its address.
-    is_refusing: bool,
-    /// It has spoken since it last went down, so an answer need not wait for a handshake.
-    is_connected: bool,
-    /// When it last said anything, if only a question of its own.
-    heard: Time,
-    /// When its server is last known to have spoken to anyone else.
-    heard_by_others: Time,
-    /// When a roll call, ours or another shard's, first named its server as missing.
-    missed: Time,
-    pinged: Time,
-    /// When the first ping since its last answer was sent.
-    first_ping: Option<Time>,
-    /// How long it has taken to answer once it was pinged.
-    delays: Peak,
-    /// When its latest pong came, and how long after the ping.
-    round_trip: Option<(Time, Duration)>,
-    /// It was found silent at a tick, so no group that counts it has served since.
-    is_given_up: bool,
 }
 
 impl Links {
@@ -296,58 +238,6 @@ impl Links {
         self.peers.values().any(|link| self.is_late(link, now, timing) && is_recent(link))
     }
 
-    pub fn common_delay(&self) -> Duration {
-        self.common_delay
-    }
-
-    /// How long a peer that is alive may keep anyone waiting. Every such verdict goes by this.
-    pub fn long_silence(&self, timing: &Timing) -> Duration {
-        (self.common_delay * STALL_MARGIN).clamp(timing.silence, timing.silence * STALL_MARGIN)
-    }
-
-    /// Most peers are so late that asking after them would make them later.
-    pub fn is_congested(&self, timing: &Timing) -> bool {
-        self.long_silence(timing) > timing.silence
-    }
-
-    /// How long a peer's server may be heard by nobody.
-    fn total_silence(&self, timing: &Timing) -> Duration {
-        (self.common_delay * SILENCE_MARGIN).clamp(timing.silence, timing.patience())
-    }
-
-    /// How long to leave a request that has been unanswered for `waited` before repeating it. Where the
-    /// machines are too busy to answer, repeats at a fixed rate would keep them so.
-    pub fn repeat_after(&self, first: Duration, waited: Duration, timing: &Timing) -> Duration {
-        let for_load = (self.common_delay.max(self.manager_delay) * 2).min(timing.patience());
-        first.max((waited / 4).min(timing.silence)).max(for_load)
-    }
-
-    /// Between looks at every copy's timers. None of those needs to be much finer than peers are quick.
-    pub fn tick_period(&self, timing: &Timing) -> Duration {
-        (self.common_delay / 4).clamp(timing.tick(), timing.heartbeat)
-    }
-
-    /// The round trip to the shard, if it has just been so long that there must be a queue.
-    pub fn congestion(&self, shard: ShardId, now: Time, timing: &Timing) -> Option<Duration> {
-        let (measured, round_trip) = self.peers.get(&shard)?.round_trip?;
-        let round_trip = round_trip.min(timing.silence);
-        (round_trip > timing.tick() && now - measured < round_trip * 4).then_some(round_trip)
-    }
-
-    /// The longest that the shard has lately taken to answer, or could be expected to.
-    pub fn peak_delay(&self, shard: ShardId, now: Time) -> Duration {
-        self.peak_delay_of(self.peers.get(&shard), now)
-    }
-
-    fn peak_delay_of(&self, link: Option<&Link>, now: Time) -> Duration {
-        let own = self.own_delays.get(now).max(self.common_delay);
-        link.map_or(own, |link| link.delays.get(now).max(own))
-    }
-
-    fn short_silence(&self, link: &Link, now: Time, timing: &Timing) -> Duration {
-        timing.short_silence(self.peak_delay_of(Some(link), now))
-    }
-
     fn is_late(&self, link: &Link, now: Time, timing: &Timing) -> bool {
         let is_overdue = |since| {
             now - since >= (self.short_silence(link, now, timing) / 2).min(timing.heartbeat)
@@ -357,7 +247,7 @@ impl Links {
 
     /// Says whether it has given a peer up. All copies must then be ticked straight afterwards.
     pub fn tick(&mut self, now: Time, timing: &Timing, post: &mut Post) -> bool {
-        let mut has_given_up = false;
+        let (mut has_given_up, mut needs_roll_call) = (false, false);
         // Peers that have been given up are not timed, so an overload could otherwise hide itself.
         let (median, most_are_overdue) = self.survey(now, timing);
         self.common_delay = median.max(self.tick_delays[0].min(self.tick_delays[1]));
@@ -380,11 +270,12 @@ impl Links {
             let is_of_use = short < timing.silence || now - self.roll_call >= timing.patience();
             let is_unheard = !link.is_given_up
                 && link.silence(now).min(now - self.roll_call) >= total_silence / 3;
-            if (is_of_use && link.needs_roll_call(now, short, self.roll_call))
-                || (is_congested && is_unheard)
-            {
-                self.call_the_roll(now, timing, post);
-            }
+            needs_roll_call |= (is_of_use && link.needs_roll_call(now, short, self.roll_call))
+                || (is_congested && is_unheard);
+        }
+        // Only now, since nobody can be judged by a call that has yet to be answered.
+        if needs_roll_call {
+            self.call_the_roll(now, timing, post);
         }
         has_given_up
     }
@@ -397,20 +288,6 @@ impl Links {
         };
         let due = self.peers.iter_mut().filter(|(_, link)| is_due(link));
         due.take(OPENED_PER_TICK).for_each(|(&shard, link)| link.ping(now, shard, post));
-    }
-
-    /// Returns the median of the peers' delays, and whether most peers are overdue. Those say nothing of
-    /// how quickly the rest answer, and are left out if enough remain.
-    fn survey(&self, now: Time, timing: &Timing) -> (Duration, bool) {
-        let connected = self.peers.values().filter(|link| link.is_connected);
-        let is_overdue = |link: &Link| link.silence(now) > link.delay(now).max(timing.retry());
-        let mut delays = Vec::from_iter(connected.map(|it| (is_overdue(it), it.delay(now))));
-        let (all, prompt) = (delays.len(), delays.iter().filter(|it| !it.0).count());
-        if prompt >= FEWEST_FOR_A_MEDIAN {
-            delays.retain(|it| !it.0);
-        }
-        let Some(last) = delays.len().checked_sub(1) else { return (Duration::ZERO, false) };
-        (delays.select_nth_unstable_by_key(last / 2, |it| it.1).1.1, prompt * 2 < all)
     }
 
     fn is_silent(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
@@ -436,77 +313,5 @@ impl Links {
                 && short < timing.silence
                 && now - self.roll_call < owed
                 && self.missed_roll_call(shard, short, timing))
-    }
-}
-
-impl Link {
-    fn new(address: SocketAddr) -> Self {
-        Self {
-            peer: Peer { address, is_follower: false, is_kept_open: false },
-            echoed: Time::default(),
-            owed_since: None,
-            down_since: None,
-            is_refusing: false,
-            is_connected: false,
-            heard: Time::default(),
-            heard_by_others: Time::default(),
-            missed: Time::default(),
-            pinged: Time::default(),
-            first_ping: None,
-            delays: Peak::default(),
-            round_trip: None,
-            is_given_up: false,
-        }
-    }
-
-    fn owed_for(&self, now: Time) -> Duration {
-        self.owed_since.map_or(Duration::ZERO, |since| now - since)
-    }
-
-    /// A peer that is still talking, to anyone, may only have our question in a queue.
-    fn silence(&self, now: Time) -> Duration {
-        self.owed_for(now).min(now - self.heard.max(self.heard_by_others))
-    }
-
-    /// The longest that it has lately taken. An answer that is still to come counts until the peer was
-    /// last heard, so an overload is known before it ends, and a dead peer is not taken for one.
-    fn delay(&self, now: Time) -> Duration {
-        let pinged = self.first_ping.filter(|_| !self.is_given_up);
-        self.delays.get(now).max(pinged.map_or(Duration::ZERO, |at| self.heard - at))
-    }
-
-    /// Only these get a roll call, which must not set off a wave of handshakes.
-    fn is_in_touch(&self) -> bool {
-        self.is_connected && !self.is_given_up
-    }
-
-    /// An answer may be waiting for a drive, but a ping is answered at once.
-    fn needs_ping(
-        &self,
-        now: Time,
-        (short, common): (Duration, Duration),
-        timing: &Timing,
-    ) -> bool {
-        let owed = self.owed_for(now);
-        let is_due = match self.first_ping {
-            None => owed >= (short / 4).min(timing.retry()).max(common),
-            Some(_) => {
-                now - self.pinged
-                    >= (owed / 8).clamp(timing.heartbeat, timing.silence).max(common * 2)
-            }
-        };
-        let is_redialling = self.down_since.is_some_and(|since| now - since <= timing.redial());
-        is_due || (is_redialling && !self.is_given_up)
-    }
-
-    fn ping(&mut self, now: Time, shard: ShardId, post: &mut Post) {
-        self.ask(now, shard, Message::ping(now), post);
-    }
-
-    fn ask(&mut self, now: Time, shard: ShardId, question: Message, post: &mut Post) {
-        self.pinged = now;
-        self.owed_since.get_or_insert(now);
-        self.first_ping.get_or_insert(now);
-        post.send(Endpoint::Shard(shard), Some(self.peer.address), question);
     }
 }

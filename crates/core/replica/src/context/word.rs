@@ -53,6 +53,11 @@ impl Word {
         Presence(self.own_stint.clone())
     }
 
+    /// Nobody's word of this shard then speaks for any of its copies, until each has been heard again.
+    pub fn end_stint(&self) {
+        drop(self.presence());
+    }
+
     pub fn of(&self, shard: ShardId) -> Option<(Stint, Time)> {
         self.shards.get(&shard)?.heard
     }

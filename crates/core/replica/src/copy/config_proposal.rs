@@ -5,14 +5,20 @@
 
 use holdfast_block::{DriveId, Time};
 use holdfast_map::{Proposal, Route};
+use holdfast_wire::Release;
 use holdfast_wire::control::{Stall, ToManager};
 
 use crate::context::{Context, Rare};
+
+/// In units of the timing's silence. A whole rack's groups may be waiting.
+const LONGEST_BETWEEN_SUGGESTIONS: u32 = 5;
 
 #[derive(Default)]
 pub struct ConfigProposal {
     first: Option<Time>,
     again_at: Time,
+    /// When a suggestion was first made, and when the next may be. They hold up no proposal.
+    suggested: Option<(Time, Time)>,
 }
 
 impl ConfigProposal {
@@ -26,6 +32,20 @@ impl ConfigProposal {
     ) {
         let primary = if counted.contains(&cx.me()) { cx.me() } else { counted[0] };
         self.send(cx, Proposal { primary, counted, witnesses, ..unchanged(cx) }, Some(why));
+    }
+
+    /// As [`Self::recount`], for a group that no drive is holding up. It may then wait its turn.
+    pub fn count_at_leisure(
+        &mut self,
+        cx: &mut Context,
+        counted: Vec<DriveId>,
+        witnesses: Vec<DriveId>,
+    ) {
+        self.suggest(cx, Proposal { counted, witnesses, ..unchanged(cx) }, Rare::JoinerCounted);
+    }
+
+    pub fn hand_back(&mut self, cx: &mut Context, primary: DriveId) {
+        self.suggest(cx, Proposal { primary, ..unchanged(cx) }, Rare::PrimaryHandedBack);
     }
 
     /// Proposes to count one more member, and to drop nobody.
@@ -60,6 +80,25 @@ impl ConfigProposal {
         cx.now() - self.again_at > cx.timing().patience()
     }
 
+    fn suggest(&mut self, cx: &mut Context, proposal: Proposal, why: Rare) {
+        if cx.local.store.release() < Release::FOUR || !is_content(cx.route) {
+            return self.send(cx, proposal, Some(why));
+        }
+        let now = cx.now();
+        let (first, again_at) = self.suggested.unwrap_or_else(|| {
+            tell(cx, &proposal, why);
+            (now, now)
+        });
+        if now >= again_at {
+            let longest = cx.timing().silence * LONGEST_BETWEEN_SUGGESTIONS;
+            let pause =
+                cx.repeat_after(cx.timing().heartbeat, now - first).max(longest.min(now - first));
+            self.suggested = Some((first, now + pause));
+            let request = ToManager::Suggest(cx.author(), proposal);
+            cx.shared.post.for_manager.push(request);
+        }
+    }
+
     fn send(&mut self, cx: &mut Context, proposal: Proposal, why: Option<Rare>) {
         if cx.now() < self.again_at {
             return;
@@ -68,10 +107,7 @@ impl ConfigProposal {
             self.first = None;
         }
         if let (None, Some(why)) = (self.first, why) {
-            cx.count(why);
-            let Proposal { group, config, primary, counted, witnesses, .. } = &proposal;
-            let drive = cx.me();
-            tracing::info!(%group, config, %drive, %primary, ?counted, ?witnesses, ?why, "proposing");
+            tell(cx, &proposal, why);
         }
         let waited = cx.now() - *self.first.get_or_insert(cx.now());
         self.again_at = cx.now() + cx.repeat_after(cx.timing().heartbeat, waited);
@@ -82,6 +118,22 @@ impl ConfigProposal {
             cx.propose(proposal, waited);
         }
     }
+}
+
+fn tell(cx: &mut Context, proposal: &Proposal, why: Rare) {
+    cx.count(why);
+    let Proposal { group, config, primary, counted, witnesses, .. } = proposal;
+    let drive = cx.me();
+    tracing::info!(%group, config, %drive, %primary, ?counted, ?witnesses, ?why, "proposing");
+}
+
+/// Whether writes wait for drives on three servers, and the managers want none of them out.
+fn is_content(route: &Route) -> bool {
+    let record = &route.record;
+    let is_apart = |&drive: &DriveId| !route.shares_a_server(drive, record.counted());
+    record.excused.is_empty()
+        && !record.has_one_whole_copy()
+        && record.witnesses().filter(is_apart).count() >= record.witnesses_wanted(record.counted())
 }
 
 /// Whether a failure would leave writes in only two racks, with no witness on a third server. Managers find
@@ -101,7 +153,7 @@ fn is_unwitnessed(route: &Route, proposal: &Proposal) -> bool {
         && record.awaited().any(has_failed)
 }
 
-fn unchanged(cx: &Context) -> Proposal {
+pub fn unchanged(cx: &Context) -> Proposal {
     let record = &cx.route.record;
     Proposal {
         group: record.id,

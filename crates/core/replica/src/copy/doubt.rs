@@ -123,8 +123,22 @@ pub fn has_rotted(record: &GroupRecord, answers: &Answers, said: &ReplicaInfo) -
 fn await_missing(record: &GroupRecord, answers: &Answers, last: Version) -> Result<(), Stall> {
     // A damaged end of a journal can hide whole epochs, whose writes waited for other drives.
     let edges = record.terms().flat_map(|term| [term.since, term.until]);
-    let later = edges.filter(|&config| last.epoch.config < config && config <= record.config);
-    let writes = later.map(|config| Epoch { config, round: 0 }.at(1)).chain([after(last, 1)]);
+    let later =
+        Vec::from_iter(edges.filter(|&config| last.config() < config && config <= record.config));
+    // Or it can hide a change within this one, unless drives show that the next operation was never saved.
+    let next = after(last, 1);
+    let may_go_on =
+        may_be_saved(record, answers, next) || lacking(record, answers, next).1.is_empty();
+    let changed = (later.iter().copied().filter(|&config| may_go_on && config <= *record.planned))
+        .map(|config| {
+            last.epoch
+                .at_after(next.number(), (config - last.epoch.config).min(Epoch::MOST_CHANGES))
+        });
+    let writes = later
+        .iter()
+        .map(|&config| Epoch { config, round: 0 }.at(1))
+        .chain([after(last, 1)])
+        .chain(changed);
     let mut missing: Vec<_> = writes
         .filter(|&write| may_be_saved(record, answers, write))
         .flat_map(|write| awaited_for(record, write))
@@ -165,7 +179,9 @@ fn lacking<'a>(
     answers: &Answers<'a>,
     write: Version,
 ) -> (Vec<&'a ReplicaInfo>, Vec<&'a ReplicaInfo>) {
-    let doubts = |said: &ReplicaInfo| said.doubted_through >= write;
+    // A drive knows how many operations it has dropped, but not whether a change was among them.
+    let place = |version: Version| (version.epoch, version.number());
+    let doubts = |said: &ReplicaInfo| place(said.doubted_through) >= place(write);
     let is_old = |drive, said: &ReplicaInfo| {
         said.outdated
             || (votes(record, drive, said) && answers.iter().any(|(_, it)| proves_old(it, said)))

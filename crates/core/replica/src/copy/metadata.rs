@@ -27,7 +27,7 @@ pub const DAMAGE: u64 = 4;
 pub const DISAGREEMENT: u64 = 5;
 const STRETCHES: List = List { first: 16, per_row: 2, most: MOST_STRETCHES };
 const BREAKS: List = List { first: 32, per_row: 3, most: Lineage::BREAKS };
-/// Plus a number made from a config and a part of its route.
+/// Plus a number made from an edition of the record and a part of its route.
 pub const ROUTE: u64 = 1 << 48;
 pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 /// Plus a volume's id.
@@ -268,6 +268,20 @@ mod tests {
         let most = [Stretch { base: end(1), through: end(0), config: u32::MAX }; MOST_STRETCHES];
         save_stretches(&mut it.cx(), &most).unwrap();
         assert_eq!(stretches(&it.local.store, GroupId(0)), most);
+        // Two million configs, 16,000 starts, and all the changes that an epoch may have.
+        let far = Epoch { config: (1 << 21) - 1, round: (1 << 28) - 1 }
+            .at_after(1 << 47, Epoch::MOST_CHANGES);
+        let hard_state = HardState {
+            activated: far.epoch,
+            settled: far,
+            settled_under: far.epoch.config,
+            pruned_through: far,
+            shared: far,
+            shared_by_three: far,
+            intact: Intact::Through(far),
+            ..HardState::default()
+        };
+        assert!(encode(Release::LATEST, &hard_state).len() <= holdfast_store::MAX_METADATA_BYTES);
         // No epoch numbers 2^63 operations.
         let (version, max) = (end(0).epoch.at(u64::MAX / 2), u64::MAX);
         let fence = Fence {

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use holdfast_block::GroupId;
-use holdfast_map::Route;
+use holdfast_map::{GroupRecord, Route};
 use holdfast_store::{Change, Entry, MAX_METADATA_BYTES, Refusal, Store};
 
 use super::metadata::{self, PARTS_PER_CONFIG, ROUTE};
@@ -17,11 +17,11 @@ use super::metadata::{self, PARTS_PER_CONFIG, ROUTE};
 const NAMES: RangeInclusive<u64> = ROUTE..=ROUTE + (PARTS_PER_CONFIG << 32);
 
 pub fn load(store: &Store, group: GroupId) -> Option<Route> {
-    let mut by_config = BTreeMap::<u64, Vec<u8>>::new();
+    let mut by_edition = BTreeMap::<u64, Vec<u8>>::new();
     for (name, bytes) in store.metadata_among(group, NAMES) {
-        by_config.entry(name / PARTS_PER_CONFIG).or_default().extend_from_slice(bytes);
+        by_edition.entry(name / PARTS_PER_CONFIG).or_default().extend_from_slice(bytes);
     }
-    by_config.values().rev().find_map(|bytes| metadata::decode(bytes))
+    by_edition.values().rev().find_map(|bytes| metadata::decode(bytes))
 }
 
 /// How many rows of metadata the copy's route needs.
@@ -34,13 +34,13 @@ pub fn count(store: &Store, group: GroupId) -> usize {
 /// A standby keeps none unless it is a witness, because the group does not depend on it.
 pub fn save(store: &mut Store, route: &Route) -> Result<(), Refusal> {
     let (record, me) = (&route.record, store.identity().drive);
-    let (group, config) = (record.id, record.config);
-    if load(store, group).is_some_and(|known| known.record.config == config) {
+    let (group, edition) = (record.id, |it: &GroupRecord| (it.config, it.advice));
+    if load(store, group).is_some_and(|known| edition(&known.record) == edition(record)) {
         return Ok(());
     }
     let is_kept = record.member(me).is_some() || record.awaits(me);
     let bytes = if is_kept { metadata::encode(store.release(), route) } else { Bytes::new() };
-    let first = ROUTE + u64::from(config) * PARTS_PER_CONFIG;
+    let first = ROUTE + u64::from(record.edition()) * PARTS_PER_CONFIG;
     let changes = replacing(store.metadata_among(group, NAMES).map(|it| it.0), first, &bytes);
     changes.into_iter().try_for_each(|(name, value)| {
         store

@@ -24,7 +24,7 @@ pub fn find(
     (voter, own): (DriveId, &ReplicaInfo),
 ) -> Option<Seconded> {
     let mut nothing_saved_since = record.config + 1;
-    while own.activated.config < nothing_saved_since {
+    while own.config() < nothing_saved_since {
         let terms = || {
             let covering = record.terms().filter(|term| covers(term, nothing_saved_since - 1));
             covering.filter(|term| term.drive != voter).filter_map(|term| {
@@ -45,7 +45,7 @@ fn covers(term: &Term, config: u32) -> bool {
 }
 
 fn has_served(term: &Term, said: &ReplicaInfo) -> bool {
-    said.activated.max(said.head.epoch).config >= term.since
+    said.activated.config.max(said.head.config()) >= term.since
 }
 
 pub fn compare(own: &ReplicaInfo, drive: DriveId, second: &ReplicaInfo) -> Option<Seconded> {
@@ -54,6 +54,10 @@ pub fn compare(own: &ReplicaInfo, drive: DriveId, second: &ReplicaInfo) -> Optio
     }
     // The second holds every write of its last epoch, but of no other, and no trace of a prune.
     let can_supply = own.activated == second.head.epoch && own.head >= second.pruned_through;
+    // Nor, if it became a witness within that epoch, any from before its delta.
+    let joined_later =
+        second.head.changes() > 0 && second.delta.is_some_and(|it| it.base > own.head);
+    let can_supply = can_supply && !joined_later;
     can_supply.then_some(Seconded::AfterRollingForward(drive))
 }
 

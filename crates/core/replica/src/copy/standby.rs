@@ -27,8 +27,8 @@ impl Standby {
         }
     }
 
-    pub fn handle_release(&mut self, cx: &Context, config: u32) {
-        if config == cx.route.record.config {
+    pub fn handle_release(&mut self, cx: &Context, edition: u32) {
+        if edition == cx.route.record.edition() {
             self.released_at = Some(cx.now());
         }
     }
@@ -76,8 +76,8 @@ fn is_needed(cx: &Context, poll: &PrepareRound) -> bool {
 fn is_relieved(cx: &Context, poll: &PrepareRound) -> bool {
     let (record, answers) = (&cx.route.record, poll.replica_infos());
     let has_served = |Term { drive, since, .. }| match record.counts(drive) {
-        true => answers.iter().any(|&(it, said)| it == drive && said.activated.config >= since),
-        false => answers.iter().any(|(_, said)| said.settled.epoch.config >= since),
+        true => answers.iter().any(|&(it, said)| it == drive && said.config() >= since),
+        false => answers.iter().any(|(_, said)| said.settled.config() >= since),
     };
     record.present_terms().all(has_served)
 }

@@ -166,13 +166,22 @@ pub fn is_up_to_date(
     idle_drives: usize,
 ) -> bool {
     // A rebuild of the map skips many configs. What holds for one holds until a term begins or ends.
-    let since = own.activated.config;
+    let since = own.config();
     let edges = record.terms().flat_map(|term| [term.since, term.until]);
     let mut configs = edges.chain([since]).filter(|it| (since..=record.config).contains(it));
     !own.outdated
+        && !has_skipped(record, drive, own)
         && own.activated.config >= record.history_from
         && configs.all(|config| has_all_of(record, answers, drive, config, idle_drives))
         && answers.iter().all(|(_, said)| !exposes(said, own))
+}
+
+/// Whether it was dropped within its last epoch, and has followed that again without all that came between.
+fn has_skipped(record: &GroupRecord, drive: DriveId, own: &ReplicaInfo) -> bool {
+    let intact = own.delta.map_or(own.intact_through, |delta| delta.intact_through);
+    own.head.changes() > 0
+        && intact.is_some_and(|it| it < own.head)
+        && record.terms_in(own.head.config()).all(|term| term.drive != drive)
 }
 
 /// Whether the config waited for the drive, or else this many idle drives show that it saved nothing.
@@ -189,8 +198,9 @@ fn has_all_of(
     let is_idle = |&&(other, said): &&(DriveId, &ReplicaInfo)| {
         // Any other delta is taken ahead of its epoch, which shows nothing new before its first operation.
         let of_survivor = said.delta.filter(|delta| delta.is_of_survivor);
-        let last_active = of_survivor.map_or(said.activated, |it| it.epoch).max(said.head.epoch);
-        awaited().any(|term| term.drive == other) && !said.outdated && last_active.config < config
+        let last_active =
+            of_survivor.map_or(said.activated, |it| it.epoch).config.max(said.head.config());
+        awaited().any(|term| term.drive == other) && !said.outdated && last_active < config
     };
     awaited().any(|term| term.drive == drive) || answers.filter(is_idle).count() >= idle_drives
 }
@@ -229,7 +239,7 @@ fn follows_a_lone_voter(
     let of = |drive| answers.iter().find(|it| it.0 == drive).map(|it| it.1);
     let is_new = |drive| of(drive).is_some_and(|it| !it.outdated && !votes(record, drive, it));
     // An image from before its activation looks new too, but a write would have waited for that.
-    let is_unwritten = |since| latest.head.epoch.config < since;
+    let is_unwritten = |since| latest.head.config() < since;
     let others = record.members.iter().filter(|it| {
         it.counted_since.is_some_and(|since| !(is_new(it.drive) && is_unwritten(since)))
     });
@@ -247,7 +257,7 @@ fn furthest(
     second: Option<DriveId>,
     successor: DriveId,
 ) -> Option<DriveId> {
-    let has_followed = record.terms_in(own.activated.config).any(|term| term.drive == successor);
+    let has_followed = record.terms_in(own.config()).any(|term| term.drive == successor);
     let is_ahead = |&&(drive, said): &&(DriveId, &ReplicaInfo)| {
         let has_more = said.head.epoch == own.activated && said.head > own.head;
         Some(drive) == second || (drive == successor && has_followed && has_more)

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, Version};
-use holdfast_map::GroupRecord;
+use holdfast_map::{GroupRecord, Term};
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::ReplicaInfo;
 
@@ -41,13 +41,31 @@ pub fn start(record: &GroupRecord, answers: &Answers, own: &ReplicaInfo) -> Opti
 
 /// The drives that this write waited for. Any of them that lacks it shows that it was not saved.
 pub fn awaited_for(record: &GroupRecord, write: Version) -> impl Iterator<Item = DriveId> {
-    record.terms_in(write.epoch.config).map(|term| term.drive)
+    record.terms_in(write.config()).map(|term| term.drive)
+}
+
+/// Those, and the drive that the last change before it dropped, unless that change is known to be saved.
+pub fn awaited_up_to(
+    record: &GroupRecord,
+    answers: &Answers,
+    write: Version,
+) -> impl Iterator<Item = DriveId> {
+    let is_saved = answers.iter().any(|(_, said)| said.settled.config() >= write.config());
+    let dropped = dropped_before(record, write).filter(move |_| !is_saved);
+    awaited_for(record, write).chain(dropped)
+}
+
+/// Whom the epoch's last change up to this write has dropped.
+fn dropped_before(record: &GroupRecord, write: Version) -> impl Iterator<Item = DriveId> {
+    let has_just_ended = move |term: &&Term| write.changes() > 0 && term.until == write.config();
+    record.past_terms.iter().filter(has_just_ended).map(|term| term.drive)
 }
 
 /// Whether a drive that will not hold this history's last write may be taken to show that the write can be
 /// undone. The epoch then numbers an operation before any new guest sees that write.
 pub fn must_be_marked_as_served(record: &GroupRecord, last: Version) -> bool {
-    !record.witnesses.is_empty() || awaited_for(record, last).any(|drive| !record.counts(drive))
+    let mut awaited = awaited_for(record, last).chain(dropped_before(record, last));
+    !record.witnesses.is_empty() || awaited.any(|drive| !record.counts(drive))
 }
 
 /// An operator is asked to give up damaged writes only once no drive is left that may have them intact.
@@ -64,7 +82,8 @@ pub fn first_await_the_missing(record: &GroupRecord, answers: &Answers, stall: S
     let shorter = answer(intact).map_or(Version::ZERO, reached);
     let longer = answers.iter().map(|(_, said)| said.head).filter(|&head| head > shorter);
     let damaged = longer.chain(has_rotted(intact).then_some(shorter));
-    let awaited = BTreeSet::from_iter(damaged.flat_map(|write| awaited_for(record, write)));
+    let awaited =
+        BTreeSet::from_iter(damaged.flat_map(|write| awaited_up_to(record, answers, write)));
     let missing = Vec::from_iter(awaited.into_iter().filter(|&drive| answer(drive).is_none()));
     if !record.can_spare_the_tails_of(&missing) {
         Stall::TailInDoubt { missing }
@@ -92,12 +111,16 @@ pub fn judge_shared(
     (voter, own): (DriveId, &ReplicaInfo),
     damaged: &[DriveId],
 ) -> Result<Way, Stall> {
-    let mut missing = Vec::from_iter(awaited_for(record, own.head));
+    let mut missing = Vec::from_iter(awaited_up_to(record, answers, own.head));
     let mut believed = answers.to_vec();
     believed.retain(|&(drive, said)| {
         // A witness that has erased itself is exposed like an old image.
         let said = &successor::as_voter(said);
+        // One that joined or left within the epoch may lack saved writes.
+        let next_waited =
+            own.head.changes() == 0 || awaited_for(record, reached(said)).any(|it| it == drive);
         missing.contains(&drive)
+            && next_waited
             && !said.outdated
             && answers.iter().all(|(_, it)| !proves_old(it, said))
     });

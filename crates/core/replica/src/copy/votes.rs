@@ -13,6 +13,7 @@ use holdfast_wire::peer::ReplicaInfo;
 use super::doubt;
 use super::second::{self, Seconded};
 use super::successor::{self, Search, Succession};
+use super::tail::awaited_for;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -41,7 +42,7 @@ pub enum Verdict {
 
 pub fn votes(record: &GroupRecord, drive: DriveId, info: &ReplicaInfo) -> bool {
     record.member(drive).and_then(|member| member.counted_since).is_some_and(|since| {
-        let proven = info.activated.config >= since && !info.outdated;
+        let proven = info.config() >= since && !info.outdated;
         proven || record.open_vote
     })
 }
@@ -220,9 +221,13 @@ pub fn source(
     };
     // A copy that was dropped for being late still shows what was saved. The authority has activated
     // later epochs by now, but none of those has had a write.
-    let was_counted_last = |said: &ReplicaInfo| said.activated >= voters[0].1.head.epoch;
+    let last = voters[0].1.head;
+    let was_counted_last = |other, said: &ReplicaInfo| {
+        let had_left = || last.changes() > 0 && !awaited_for(record, last).any(|it| it == other);
+        said.activated > last.epoch || (said.activated == last.epoch && !had_left())
+    };
     let is_seconded = answers.iter().any(|&(other, said)| {
-        let can_second = votes(record, other, said) || was_counted_last(said);
+        let can_second = votes(record, other, said) || was_counted_last(other, said);
         other != drive && can_second && rank(said) <= rank(own) && could_be_whole(said)
     });
     let is_seconded = is_seconded && !doubt::ends_in_doubt(record, answers, own);
@@ -252,7 +257,13 @@ pub fn proves_old(other: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
 
 /// Whether it is a whole copy of a history that has this write.
 pub fn holds(said: &ReplicaInfo, saved: Version) -> bool {
-    said.head.epoch <= said.activated && said.head >= saved && said.lineage.contains(saved)
+    // A copy that was dropped within its epoch may be catching up in it.
+    let may_have_skipped =
+        said.head.changes() > 0 && said.intact_through.is_some_and(|it| it < saved);
+    !may_have_skipped
+        && said.head.epoch <= said.activated
+        && said.head >= saved
+        && said.lineage.contains(saved)
 }
 
 /// A saved write that every counted copy has voted without, and that a whole member has. Nobody is left to wait for.
@@ -307,6 +318,8 @@ fn authority<'a>(
     proof.filter(|_| unrefuted).map(|proof| (drive, best, proof))
 }
 
+#[cfg(test)]
+mod in_epoch_tests;
 #[cfg(test)]
 mod tests {
     use holdfast_block::GroupId;

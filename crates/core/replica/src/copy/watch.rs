@@ -34,6 +34,10 @@ impl Watch {
         self.poll.is_some()
     }
 
+    pub fn has_found_no_primary(&self) -> bool {
+        self.vacant_since.is_some()
+    }
+
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
         self.stall.clone().or_else(|| self.config_proposal.stall(cx))
     }

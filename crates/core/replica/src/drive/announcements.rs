@@ -34,8 +34,13 @@ impl Announcements {
     pub fn note_version(&mut self, local: &mut Local) {
         let is_under_way = self.unconfirmed.back().is_some_and(|it| it.1 == local.map_versions);
         if !is_under_way && let Ok(ticket) = local.ticket_for_map_versions() {
+            local.store.await_unhurried();
             self.unconfirmed.push_back((ticket, local.map_versions));
         }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        !self.unconfirmed.is_empty()
     }
 
     pub fn advance(&mut self, shared: &mut Shared, local: &Local) {

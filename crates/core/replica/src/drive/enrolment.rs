@@ -299,6 +299,7 @@ mod tests {
             map_versions: Default::default(),
             starter: control::Starter { footing: footing.map(Medium), opening: None }.into(),
             past: Default::default(),
+            pool: Default::default(),
         };
         let (shared, store) = (&mut it.shared, &mut it.local.store);
         let (mut enrolment, starts) = (Enrolment::new(shared, form), store.starts());

@@ -418,6 +418,15 @@ impl Drive {
     }
 }
 
+/// What the store's proof takes its drive's cuts to be.
+pub fn tears(store: &holdfast_store::Store) -> control::Tears {
+    match store.proof() {
+        holdfast_store::Proof::Seals => control::Tears::Dirtily,
+        holdfast_store::Proof::Shadows { .. } => control::Tears::Cleanly,
+        holdfast_store::Proof::SealsAfterGarbage => control::Tears::FoundDirty,
+    }
+}
+
 fn count(counters: &mut DriveCounters, operation: &Operation) {
     *match operation {
         Operation::Read { .. } => &mut counters.reads,

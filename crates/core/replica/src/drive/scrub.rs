@@ -35,7 +35,7 @@ pub struct Scrub {
     put_aside: Option<Place>,
     /// The first may be under way.
     to_verify: VecDeque<GroupId>,
-    /// In which config, and when.
+    /// In which edition of the record, and when.
     verified: BTreeMap<GroupId, (u32, Time)>,
     reading_since: Option<Time>,
     /// Since the last pause.
@@ -89,7 +89,7 @@ impl Scrub {
 
     pub fn has_verified(&self, now: Time, record: &GroupRecord) -> bool {
         let is_fresh =
-            |&(config, at): &(u32, Time)| config == record.config && now - at < VERIFIED_FOR;
+            |&(edition, at): &(u32, Time)| edition == record.edition() && now - at < VERIFIED_FOR;
         self.verified.get(&record.id).is_some_and(is_fresh)
     }
 
@@ -204,7 +204,7 @@ impl Scrub {
     fn finish_verification(&mut self, shared: &mut Shared, copies: &Copies) {
         let (now, group) = (shared.now, self.to_verify.pop_front().expect("it was under way"));
         self.verified.retain(|_, &mut (_, at)| now - at < VERIFIED_FOR);
-        self.verified.extend(copies.route(group).map(|it| (group, (it.record.config, now))));
+        self.verified.extend(copies.route(group).map(|it| (group, (it.record.edition(), now))));
         shared.post.has_news = true;
         if !self.is_hurried() {
             self.next_at = now + leisurely_pause(shared, copies);

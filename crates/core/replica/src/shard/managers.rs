@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::mem::take;
+use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ManagerId, Proposal, RackId};
@@ -14,6 +15,8 @@ use holdfast_wire::{Message, Release};
 
 use crate::config::Timing;
 use crate::context::Shared;
+
+const NOTES_GATHER_FOR: Duration = Duration::from_millis(4);
 
 type InTurn = (usize, (Author, Proposal));
 
@@ -25,9 +28,12 @@ pub struct Managers {
     /// When the ping before that was sent.
     pinged_before: Time,
     reported: Option<Time>,
-    /// When the last regular report was due. Those between have only changes, where they can.
-    reported_in_full: Option<Time>,
+    /// When the last regular report was made. It has every mark.
+    reported_regularly: Option<Time>,
+    /// Until then regular reports too have only the copies that have changed, where they can.
+    whole_at: Time,
     last_report: Option<Report>,
+    notes_due: Option<Time>,
     /// Those that have been sent that, and have not asked for a whole one since.
     up_to_date: BTreeSet<ManagerId>,
     /// The proposals of the last heartbeat, with when each was sent, to whom, and its turn. They go to
@@ -46,8 +52,10 @@ impl Managers {
             pinged: Time::default(),
             pinged_before: Time::default(),
             reported: None,
-            reported_in_full: None,
+            reported_regularly: None,
+            whole_at: Time::default(),
             last_report: None,
+            notes_due: None,
             up_to_date: BTreeSet::new(),
             proposed: Vec::new(),
             unwitnessed: Vec::new(),
@@ -111,7 +119,7 @@ impl Managers {
     }
 
     fn is_regular_report_due(&self, shared: &Shared) -> bool {
-        self.reported_in_full.is_none_or(|at| shared.now - at >= shared.timing.report())
+        self.reported_regularly.is_none_or(|at| shared.now - at >= shared.timing.report())
     }
 
     /// `active` is the cluster's release, as far as the drives know it.
@@ -131,8 +139,16 @@ impl Managers {
             report.drives.iter_mut().for_each(|it| it.copies.sort_by_key(|copy| copy.group));
             *report.sequel = Sequel { number: shared.now.0, follows: None };
         }
-        let last = self.last_report.take().filter(|_| has_sequels && !is_regular);
-        let changes = last.and_then(|it| report.changes_since(&it));
+        let is_whole = is_regular && shared.now >= self.whole_at;
+        if is_whole {
+            self.whole_at = shared.now + report.pause();
+        }
+        let last = self.last_report.take().filter(|_| has_sequels && !is_whole);
+        let mut changes = last.and_then(|it| report.changes_since(&it));
+        for changes in changes.iter_mut().filter(|_| is_regular) {
+            let bays = changes.drives.iter_mut().zip(&report.drives);
+            bays.for_each(|(told, whole)| told.marks.clone_from(&whole.marks));
+        }
         for &(manager, _) in &self.known {
             let is_up_to_date = !self.up_to_date.insert(manager);
             let told = changes.as_ref().filter(|_| is_up_to_date).unwrap_or(&report).clone();
@@ -144,7 +160,7 @@ impl Managers {
         }
         self.last_report = has_sequels.then_some(report);
         if is_regular {
-            self.reported_in_full = self.reported;
+            self.reported_regularly = self.reported;
             if let Some(lateness) = shared.timings.take_report(rack) {
                 self.to_all(shared, &Message::ToManager(ToManager::Lateness(lateness)));
             }
@@ -168,6 +184,23 @@ impl Managers {
         if alive.contains(&usual) { usual } else { alive[turn / self.known.len() % alive.len()] }
     }
 
+    /// The drives of a shard are asked together, so they answer together unless one is slow.
+    pub fn send_notes(&mut self, shared: &mut Shared, are_more_coming: impl FnOnce() -> bool) {
+        if shared.post.announced.is_empty() {
+            return;
+        }
+        let due = *self.notes_due.get_or_insert(shared.now + NOTES_GATHER_FOR);
+        if shared.now >= due || !are_more_coming() {
+            let announced = ToManager::Announced(take(&mut shared.post.announced));
+            self.to_all(shared, &Message::ToManager(announced));
+            self.notes_due = None;
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.notes_due
+    }
+
     /// Sends what the copies have asked for to the managers that answered most recently.
     pub fn flush(&mut self, shared: &mut Shared) {
         for refusal in std::mem::take(&mut shared.post.refused) {
@@ -176,10 +209,6 @@ impl Managers {
         if !shared.post.saved.is_empty() {
             let saved = ToManager::Saved(take(&mut shared.post.saved));
             self.to_all(shared, &Message::ToManager(saved));
-        }
-        if !shared.post.announced.is_empty() {
-            let announced = ToManager::Announced(take(&mut shared.post.announced));
-            self.to_all(shared, &Message::ToManager(announced));
         }
         let needs_most =
             |it: &mut _| matches!(it, ToManager::AskLease(_) | ToManager::AskToEndorse(_));
@@ -228,8 +257,6 @@ impl Managers {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use holdfast_block::GroupId;
 
     use super::*;

@@ -4,11 +4,12 @@
 //! that could pass for a whole shadow that has rotted. journal/shadows.md has the reasons.
 
 use holdfast_block::BLOCK_BYTES;
-use holdfast_drive::Buffer;
+use holdfast_drive::{Buffer, SyncMethod};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use super::layout::Layout;
 use crate::Identity;
 
 /// The least that any drive writes whole.
@@ -16,6 +17,10 @@ pub const SECTOR_BYTES: usize = 512;
 pub const SECTORS_PER_BLOCK: usize = BLOCK_BYTES / SECTOR_BYTES;
 const PART_BYTES: usize = SECTOR_BYTES - size_of::<Header>();
 const CHECKSUM_BYTES: usize = 8;
+/// Shadows have so many runs of blocks, which need not be neighbours.
+pub const RUNS: usize = 8;
+/// Enough for a frame and a block of data.
+const SMALLEST_PLACE: u64 = 4;
 
 /// How a drive's last session proves that a frame was durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,15 +28,54 @@ pub enum Proof {
     /// A second flush, which is right whatever a cut leaves.
     #[default]
     Seals,
-    /// One flush, on a drive whose cuts leave each sector old or new. They take these places in turn.
-    Shadows { places: [u64; 2] },
+    /// One flush, on a drive whose cuts leave each sector old or new. The runs are divided into so many
+    /// places, which shadows take in turn.
+    Shadows { runs: [Run; RUNS], places: u8 },
     /// It had shadows, until a recovery found a sector of them that was neither.
     SealsAfterGarbage,
 }
 
+/// Its address in whole runs, since a superblock has little room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Run(#[serde(with = "holdfast_format::fixint::le")] pub(super) u32);
+
+impl Run {
+    /// Every one in the data area, in order.
+    pub(crate) fn all(layout: &Layout) -> impl Iterator<Item = Self> + use<> {
+        let blocks = layout.shadow_run_blocks();
+        (layout.data.start.div_ceil(blocks)..layout.data.end / blocks).map(|it| Self(it as u32))
+    }
+
+    pub(crate) fn blocks(self, layout: &Layout) -> std::ops::Range<u64> {
+        let first = u64::from(self.0) * layout.shadow_run_blocks();
+        first..first + layout.shadow_run_blocks()
+    }
+}
+
 impl Proof {
-    pub fn places(self) -> Option<[u64; 2]> {
-        if let Self::Shadows { places } = self { Some(places) } else { None }
+    /// All but one of its places may be in flight. Barriers run one at a time, so they do best with two large
+    /// ones. Writes with FUA overlap, so they do best with many.
+    pub(crate) fn shadows(runs: [Run; RUNS], layout: &Layout, sync_method: SyncMethod) -> Self {
+        let most = RUNS as u64 * layout.shadow_run_blocks().min(SMALLEST_PLACE) / SMALLEST_PLACE;
+        Self::Shadows { runs, places: if sync_method == SyncMethod::Fua { most as u8 } else { 2 } }
+    }
+
+    pub fn has_shadows(self) -> bool {
+        matches!(self, Self::Shadows { .. })
+    }
+
+    /// The blocks of each place for shadows.
+    pub fn places(self, layout: &Layout) -> Vec<Vec<u64>> {
+        let Self::Shadows { runs, places } = self else { return Vec::new() };
+        let blocks = |run: &Run| run.blocks(layout);
+        let places = runs.chunks(RUNS / usize::from(places));
+        places.map(|runs| runs.iter().flat_map(blocks).collect()).collect()
+    }
+
+    pub(crate) fn is_plausible(self, layout: &Layout) -> bool {
+        let Self::Shadows { runs, places } = self else { return true };
+        let is_a_run = |run: &Run| run.blocks(layout).all(|it| layout.data.contains(&it));
+        matches!(places, 2 | 4 | 8) && runs.iter().all(is_a_run) && runs.is_sorted_by(|a, b| a < b)
     }
 }
 
@@ -43,8 +87,10 @@ struct Header {
     session: U64,
     durable: U64,
     sectors: U16,
+    /// Among the sectors of all the runs.
     position: U16,
-    is_shadow: u8,
+    /// One more than the blocks from `durable` to its frame, or 0 if it has none.
+    frame: U16,
 }
 
 /// Comes before each block that is copied, which lacks the zeros at its end. Address 0 ends the list.
@@ -61,8 +107,8 @@ pub struct Stamp {
     pub session: u64,
     /// Every journal block below this was durable, with its data, before the write began.
     pub durable: u64,
-    /// It holds the frame that begins there, and that frame's data. Otherwise it holds a seal, or nothing.
-    pub is_shadow: bool,
+    /// It holds the frame that begins here, and that frame's data. Otherwise it holds a seal, or nothing.
+    pub frame: Option<u64>,
 }
 
 pub struct Sector<'a> {
@@ -73,8 +119,8 @@ pub struct Sector<'a> {
 }
 
 impl Stamp {
-    /// Whole blocks, and at least `least` of them.
-    pub fn encode(self, identity: &Identity, blocks: &[(u64, &[u8])], least: u64) -> Buffer {
+    /// Whole blocks, for a place that begins `offset` blocks into the runs.
+    pub fn encode(self, identity: &Identity, blocks: &[(u64, &[u8])], offset: usize) -> Buffer {
         let mut contents = Vec::with_capacity(blocks.len() * (BLOCK_BYTES + size_of::<Label>()));
         for &(address, block) in blocks {
             let zeros = block.rchunks(64).take_while(|it| **it == [0; 64]).count();
@@ -83,16 +129,20 @@ impl Stamp {
             contents.extend_from_slice(label.as_bytes());
             contents.extend_from_slice(used);
         }
-        let count = contents.len().div_ceil(SECTORS_PER_BLOCK * PART_BYTES).max(least as usize);
+        let count = contents.len().div_ceil(SECTORS_PER_BLOCK * PART_BYTES).max(1);
+        let frame = self.frame.map_or(0, |first| first - self.durable + 1);
+        let frame = u16::try_from(frame).expect("the frames between are all in the runs");
         let (mut buffer, mut parts) = (Buffer::zeroed(count), contents.chunks(PART_BYTES));
-        for (position, sector) in buffer.chunks_mut(SECTOR_BYTES).enumerate() {
+        for (position, sector) in
+            (offset * SECTORS_PER_BLOCK..).zip(buffer.chunks_mut(SECTOR_BYTES))
+        {
             let header = Header {
                 checksum: 0.into(),
                 session: self.session.into(),
                 durable: self.durable.into(),
                 sectors: ((count * SECTORS_PER_BLOCK) as u16).into(),
                 position: (position as u16).into(),
-                is_shadow: self.is_shadow.into(),
+                frame: frame.into(),
             };
             header.write_to_prefix(sector).expect("a header fits a sector");
             let part = parts.next().unwrap_or_default();
@@ -104,18 +154,27 @@ impl Stamp {
     }
 }
 
+/// Makes every sector of the runs an old one.
+pub fn unused(identity: &Identity, layout: &Layout, proof: Proof) -> Vec<(u64, Buffer)> {
+    let stamp = Stamp { session: 0, durable: 0, frame: None };
+    let blocks = proof.places(layout).into_iter().flatten().enumerate();
+    blocks.map(|(offset, address)| (address, stamp.encode(identity, &[], offset))).collect()
+}
+
 /// The most blocks that a copy of so many can take.
 pub fn most_blocks(copied: usize) -> u64 {
     (copied * (BLOCK_BYTES + size_of::<Label>())).div_ceil(SECTORS_PER_BLOCK * PART_BYTES) as u64
 }
 
 impl<'a> Sector<'a> {
-    /// `None` unless exactly these bytes were once written at this `position` in a place.
+    /// `None` unless exactly these bytes were once written at this `position` in the runs.
     pub fn decode(identity: &Identity, position: usize, sector: &'a [u8]) -> Option<Self> {
         let (header, part) = Header::ref_from_prefix(sector).ok()?;
         let is_whole = identity.key.of_bytes(&sector[CHECKSUM_BYTES..]).0 == header.checksum.get();
         let (session, durable) = (header.session.get(), header.durable.get());
-        let stamp = Stamp { session, durable, is_shadow: header.is_shadow != 0 };
+        let ahead = header.frame.get().checked_sub(1);
+        let frame = ahead.map(|ahead| durable.saturating_add(ahead.into()));
+        let stamp = Stamp { session, durable, frame };
         let sector = Self { stamp, sectors: header.sectors.get().into(), part };
         (is_whole && usize::from(header.position.get()) == position).then_some(sector)
     }

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligne
 
 use super::layout::{Layout, MAX_ROOT_PAGES, SUPERBLOCK_SLOTS, Tuning};
 use super::node::{NodeRef, Totals, Tree};
-use super::shadow::Proof;
+use super::shadow::{Proof, RUNS};
 use crate::{Identity, Label, Owner};
 
 const FORMAT: Format = Format::new(
@@ -71,10 +71,12 @@ impl Session {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Superblock {
-    /// The one at which it is written.
+    /// The one at which it is written, unless its proof needs a later format.
     pub release: Release,
     pub identity: Identity,
     pub owner: Option<Owner>,
+    /// Empty if the format named none. Otherwise the superblock is release 4's, which no older server opens.
+    pub pool: String,
     pub layout: Layout,
     pub generation: u64,
     /// A reference to each page of the page tree's highest level.
@@ -132,11 +134,11 @@ impl Superblock {
     pub fn label(&self) -> Label {
         let (drive, owner) = (self.identity.drive, self.owner.clone());
         let format = FORMAT.version(self.release).into();
-        Label { drive, format, owner, is_new: self.sessions.is_empty() }
+        Label { drive, format, owner, pool: self.pool.clone(), is_new: self.sessions.is_empty() }
     }
 
     pub fn blocks_for_shadows(&self) -> u64 {
-        self.proof.places().map_or(0, |_| 2 * self.layout.shadow_blocks())
+        u64::from(self.proof.has_shadows()) * RUNS as u64 * self.layout.shadow_run_blocks()
     }
 
     pub fn session_of(&self, sequence: u64) -> Option<u64> {
@@ -152,7 +154,10 @@ impl Superblock {
 
     pub fn encode(&self) -> [u8; BLOCK_BYTES] {
         let roots = (self.index, self.spill, Since::<2, _>((self.owner.clone(), self.dropped_at)));
-        let roots = (roots, Since::<4, _>(self.proof));
+        // An operator may declare shadows before the drive has heard that their release is active.
+        let is_early =
+            self.release < Release::FOUR && self.proof != Proof::Seals && self.pool.is_empty();
+        let roots = (roots, Since::<4, _>((self.proof, is_early, self.pool.clone())));
         let (release, tuning) = (self.release.raised_for(&roots), self.layout.tuning);
         let mut fields = Fields {
             magic: MAGIC,
@@ -225,7 +230,8 @@ impl Superblock {
         let sessions = fields.sessions.get(..fields.session_count.get() as usize)?.iter();
         let layout = Layout::new(fields.blocks.get(), tuning).ok()?;
         let root_pages = fields.root_pages[..layout.root_pages().len()].iter();
-        let ((roots, Since::<4, _>(proof)), _) = release.take(rest).ok()?;
+        let ((roots, Since::<4, _>((proof, is_early, pool))), _) = release.take(rest).ok()?;
+        let release = if is_early { Release::THREE } else { release };
         let (index, spill, Since::<2, _>((owner, dropped_at))) = roots;
         let superblock = Self {
             release: release.max(Release::default()),
@@ -235,6 +241,7 @@ impl Superblock {
                 key: ChecksumKey::new(fields.key),
             },
             owner,
+            pool,
             layout,
             generation: fields.generation.get(),
             root_pages: root_pages.map(|page| page.get()).collect(),
@@ -248,16 +255,20 @@ impl Superblock {
             sessions: sessions.map(|[id, at]| Session { id: id.get(), first: at.get() }).collect(),
         };
         let Totals { nodes, leaf_bytes, buffered, objects } = superblock.index.totals;
-        let is_a_place = |place: &u64| {
-            let layout = &superblock.layout;
-            layout.data.contains(place) && place.is_multiple_of(layout.shadow_blocks())
-        };
         let is_plausible = superblock.generation.max(superblock.journal_start) < MAX_COUNTER
-            && superblock.proof.places().iter().flatten().all(is_a_place)
+            && superblock.proof.is_plausible(&superblock.layout)
             && nodes <= superblock.layout.blocks
             && leaf_bytes.max(buffered).max(objects) <= nodes * BLOCK_BYTES as u64;
         is_plausible.then_some(superblock)
     }
+}
+
+/// The pool that a drive names in its first blocks, if one of them is a sound superblock.
+pub fn pool_in(blocks: &[u8]) -> Option<String> {
+    blocks.chunks_exact(BLOCK_BYTES).find_map(|block| match Superblock::decode(block) {
+        Found::Valid(superblock) => Some(superblock.pool),
+        _ => None,
+    })
 }
 
 /// Of a block that has decoded as valid.
@@ -280,16 +291,37 @@ fn checksum_of(block: &[u8]) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_block::{BlockSet, Checksum, Epoch, LayerId};
+
     use super::*;
-    use crate::{LONGEST_HOST_ID, LONGEST_SERVER_NAME};
+    use crate::disk::entry::{ObjectId, Prefix};
+    use crate::disk::node::{Child, Summary};
+    use crate::disk::shadow::Run;
+    use crate::disk::slot::Address;
+    use crate::{LONGEST_HOST_ID, LONGEST_POOL_NAME, LONGEST_SERVER_NAME};
 
     #[test]
     fn the_longest_owner_fits_beside_the_longest_roots() {
-        // A number takes at most a quarter more as a varint, and a byte for rounding.
-        let roots = size_of::<(Tree, Option<NodeRef>)>() * 5 / 4 + 16;
+        let most = u64::MAX;
+        let node = NodeRef { copies: [Address::new(1); 2], checksum: Checksum(most) };
+        let summary = Summary {
+            height: u8::MAX,
+            first: ObjectId { prefix: Prefix::LIMIT, index: u32::MAX, layer: LayerId(u32::MAX) }
+                .at(u8::MAX),
+            // Too many runs to be listed.
+            first_blocks: BlockSet::from_bytes([0x55; 32]),
+            newest: Epoch { config: u32::MAX, round: u32::MAX }.at(most),
+            is_underfull: true,
+            is_drained: true,
+        };
+        let totals = Totals { nodes: most, leaf_bytes: most, buffered: most, objects: most };
+        let roots = (Tree { root: Some(Child { node, summary }), totals }, Some(node));
+        let roots = Release::LATEST.size_of(&roots).unwrap();
         let owner = Owner::new(&"h".repeat(LONGEST_HOST_ID), &"s".repeat(LONGEST_SERVER_NAME));
-        let proof = Proof::Shadows { places: [1 << 36; 2] };
-        let owner = Release::LATEST.size_of(&(Some(owner), Some(u64::MAX), proof)).unwrap();
+        let proof = Proof::Shadows { runs: [Run(u32::MAX); RUNS], places: 8 };
+        let pool = "p".repeat(LONGEST_POOL_NAME);
+        let owner =
+            Release::LATEST.size_of(&(Some(owner), Some(u64::MAX), proof, true, pool)).unwrap();
         assert!(size_of::<Fields>() + roots + owner < BLOCK_BYTES, "{roots} and {owner} bytes");
     }
 }

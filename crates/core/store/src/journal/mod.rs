@@ -35,6 +35,10 @@ const MAX_BATCHES_WRITING: usize = 3;
 const MAX_GATHERED_BLOCKS: u64 = 64;
 /// Tiny drives gather less or nothing, so that the tests' small writes still overlap.
 const DRIVE_BLOCKS_PER_GATHERED: u64 = 4096;
+/// A batch that stops gathering has no shadow, and takes two flushes. So with shadows it gathers this much more.
+const GATHERED_FOR_A_SHADOW: u64 = 4;
+/// A batch with more than one write of this size is part of a stream, and is not written twice.
+const STREAMED_BLOCKS: usize = 64;
 
 /// A point between two batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +81,9 @@ pub struct Journal {
     pub is_hurried: bool,
     unhurried: UnhurriedPace,
     data: Vec<(u64, Bytes)>,
+    /// How much of it has a record, and how much of that came in large writes.
+    recorded_blocks: usize,
+    streamed_blocks: usize,
     last_batch_changes: u64,
     /// Data by address, until the drive can return it.
     unwritten: FxHashMap<u64, Bytes>,
@@ -110,6 +117,8 @@ impl Journal {
             is_hurried: false,
             unhurried: UnhurriedPace::default(),
             data: Vec::new(),
+            recorded_blocks: 0,
+            streamed_blocks: 0,
             last_batch_changes: 0,
             unwritten: FxHashMap::default(),
             previous_piece: seal.last_piece.clone(),
@@ -137,6 +146,9 @@ impl Journal {
 
     pub fn append(&mut self, record: &Record) -> Ticket {
         record.append_to(&mut self.records);
+        let blocks =
+            self.data.len() - std::mem::replace(&mut self.recorded_blocks, self.data.len());
+        self.streamed_blocks += if blocks >= STREAMED_BLOCKS { blocks } else { 0 };
         self.submitted += 1;
         self.is_hurried = true;
         Ticket(self.submitted)
@@ -195,15 +207,33 @@ impl Journal {
 
     /// A batch costs two requests and a journal block however small it is, so a small one gathers
     /// more until the next barrier could take it. So each barrier has one frame, which is all that a seal
-    /// can announce before it exists. A second would wait for a further seal.
+    /// can announce before it exists. A second would wait for a further seal. Shadows that overlap need not gather.
     fn may_start_batch(&self, sync_method: SyncMethod) -> bool {
+        let is_ready = self.sealer.is_ready_for_a_shadow(self.barriers.durable());
+        if is_ready && self.sealer.overlaps() {
+            return true;
+        }
         let is_flushing = self.written > self.barriers.durable()
             || (sync_method == SyncMethod::Barrier && self.barriers.in_flight());
         let is_behind_another =
-            self.batches_writing > 0 || is_flushing || self.sealer.holds_up_a_shadow();
-        let small = (self.layout.blocks / DRIVE_BLOCKS_PER_GATHERED).min(MAX_GATHERED_BLOCKS);
-        let gathers = is_behind_another && (self.data.len() as u64) < small;
-        !gathers && self.batches_writing < MAX_BATCHES_WRITING
+            self.batches_writing > 0 || is_flushing || (self.sealer.has_shadows() && !is_ready);
+        !(is_behind_another && self.is_small()) && self.batches_writing < MAX_BATCHES_WRITING
+    }
+
+    fn is_small(&self) -> bool {
+        let (blocks, drive) = (self.data.len() as u64, self.layout.blocks);
+        match self.sealer.has_shadows() {
+            true => {
+                blocks < GATHERED_FOR_A_SHADOW * drive / DRIVE_BLOCKS_PER_GATHERED
+                    && self.is_worth_a_shadow()
+            }
+            false => blocks < (drive / DRIVE_BLOCKS_PER_GATHERED).min(MAX_GATHERED_BLOCKS),
+        }
+    }
+
+    fn is_worth_a_shadow(&self) -> bool {
+        self.streamed_blocks <= STREAMED_BLOCKS
+            && self.sealer.has_room_for(self.frame_blocks() + self.data.len())
     }
 
     /// Whether there are records that no other has come to take along.
@@ -214,6 +244,10 @@ impl Journal {
     /// When those may have a write of their own.
     pub fn unhurried_turn(&self) -> Time {
         self.unhurried.next_turn()
+    }
+
+    pub fn await_unhurried(&mut self) {
+        self.unhurried.is_awaited |= !self.records.is_empty();
     }
 
     pub fn write_unhurried(&mut self, now: Time, io: &mut Io) {
@@ -267,8 +301,8 @@ impl Journal {
         self.sealer.finish_barrier(&self.barriers);
     }
 
-    pub fn finish_seal(&mut self, io: &Io) {
-        self.sealer.finish_write(io.sync_method(), &mut self.barriers);
+    pub fn finish_seal(&mut self, io: &Io, number: u64) {
+        self.sealer.finish_write(number, io.sync_method(), &mut self.barriers);
     }
 
     fn batch(&mut self, number: u64) -> &mut Batch {
@@ -296,7 +330,8 @@ impl Journal {
     fn close_batch(&mut self, io: &mut Io, throttled: bool) {
         let number = self.first_batch + self.batches.len() as u64;
         let first = self.closed.sequence;
-        let is_all_durable = self.closed == self.barriers.durable();
+        let is_ready = self.sealer.is_ready_for_a_shadow(self.barriers.durable());
+        let has_shadow = is_ready && self.is_worth_a_shadow();
         let blocks = self.encode_frame();
         self.is_hurried = false;
         self.last_batch_changes = self.submitted - self.closed.ticket;
@@ -310,22 +345,22 @@ impl Journal {
         });
         let writes = io.write_blocks(Purpose::WriteData, number, &self.data);
         let frame = Frame { batch: number, first, blocks, throttled };
-        if is_all_durable && self.may_send(&frame) {
+        if has_shadow && self.may_send(&frame) {
             self.write_shadow(io, &frame);
         }
         self.data.clear();
+        (self.recorded_blocks, self.streamed_blocks) = (0, 0);
         self.add_writes(number, writes);
         self.unsent.push_back(frame);
         self.send_frames(io);
     }
 
     fn write_shadow(&mut self, io: &mut Io, Frame { first, blocks, .. }: &Frame) {
-        if self.sealer.can_shadow(blocks.blocks() + self.data.len()) {
-            let addresses = (*first..).map(|sequence| self.layout.journal_address(sequence));
-            let frame = addresses.zip(blocks.chunks(holdfast_block::BLOCK_BYTES));
-            let data = self.data.iter().map(|(address, block)| (*address, &block[..]));
-            self.sealer.write_shadow(io, &self.identity, &Vec::from_iter(frame.chain(data)));
-        }
+        let addresses = (*first..).map(|sequence| self.layout.journal_address(sequence));
+        let frame = addresses.zip(blocks.chunks(holdfast_block::BLOCK_BYTES));
+        let data = self.data.iter().map(|(address, block)| (*address, &block[..]));
+        let copied = Vec::from_iter(frame.chain(data));
+        self.sealer.write_shadow(io, &self.identity, self.barriers.durable(), &copied);
     }
 
     fn may_send(&self, frame: &Frame) -> bool {
@@ -335,8 +370,12 @@ impl Journal {
             && frame.first + frame.blocks.blocks() as u64 <= limit
     }
 
+    fn frame_blocks(&self) -> usize {
+        self.records.len().div_ceil(PIECE_BYTES).max(1)
+    }
+
     fn encode_frame(&mut self) -> Buffer {
-        let count = self.records.len().div_ceil(PIECE_BYTES).max(1);
+        let count = self.frame_blocks();
         let mut pieces = self.records.chunks(PIECE_BYTES);
         let mut blocks = Buffer::zeroed(count);
         let mut previous = Piece { bytes: &self.previous_piece, ends_frame: true };

@@ -5,7 +5,8 @@
 //! what the last one announced. So a cut garbles at most one, and the other says what that one covered.
 //!
 //! On a drive that tears cleanly, a small batch has a shadow instead, which is written beside its frame. Shadows
-//! and seals then share two larger places in the same way. No cut garbles those, so nothing is announced.
+//! and seals then take larger places in turn. No cut garbles those, so nothing is announced. With more than two
+//! places shadows overlap, but one place always keeps the last of them that is durable with all that it covers.
 
 use std::collections::VecDeque;
 
@@ -21,7 +22,8 @@ use crate::io::{Io, Purpose};
 
 #[derive(Clone, Copy)]
 enum Progress {
-    Writing,
+    /// With so many requests.
+    Writing(usize),
     Flushing(BarrierNumber),
     Durable,
 }
@@ -32,32 +34,40 @@ struct Unsealed {
     last_piece: Vec<u8>,
 }
 
+/// A seal or a shadow, and the end of what it covers.
+struct Proving {
+    end: Mark,
+    progress: Progress,
+}
+
 pub struct Sealer {
     unsealed: VecDeque<Unsealed>,
-    /// The newest seal, the last change that it covers, and how far it has got.
     newest: Seal,
-    newest_ticket: u64,
-    progress: Progress,
-    /// The last change that a durable seal covers.
+    /// The last few, oldest first, and the number of the first.
+    proving: VecDeque<Proving>,
+    first_proving: u64,
+    /// The last change that durable seals and shadows cover without a gap.
     sealed_ticket: u64,
-    /// The first is written next.
-    places: [u64; 2],
-    /// The size of each, if they are for shadows.
-    shadow_blocks: Option<u64>,
+    /// The blocks of each.
+    places: Vec<Vec<u64>>,
+    has_shadows: bool,
 }
 
 impl Sealer {
-    /// Both places hold `first`, or only old stamps.
+    /// Both places hold `first`, or all hold only old stamps.
     pub fn new(superblock: &Superblock, first: Seal) -> Self {
-        let for_shadows = superblock.proof.places();
+        let has_shadows = superblock.proof.has_shadows();
         Self {
             unsealed: VecDeque::new(),
             newest: first,
-            newest_ticket: 0,
-            progress: Progress::Durable,
+            proving: VecDeque::new(),
+            first_proving: 0,
             sealed_ticket: 0,
-            places: for_shadows.unwrap_or(SEAL_ADDRESSES),
-            shadow_blocks: for_shadows.map(|_| superblock.layout.shadow_blocks()),
+            places: match has_shadows {
+                true => superblock.proof.places(&superblock.layout),
+                false => SEAL_ADDRESSES.map(|it| vec![it]).into(),
+            },
+            has_shadows,
         }
     }
 
@@ -70,26 +80,53 @@ impl Sealer {
     }
 
     pub fn is_writing(&self) -> bool {
-        matches!(self.progress, Progress::Writing)
+        self.proving.iter().any(|it| matches!(it.progress, Progress::Writing(_)))
     }
 
-    /// Whether a batch could have a shadow, but for the last shadow or seal.
-    pub fn holds_up_a_shadow(&self) -> bool {
-        self.shadow_blocks.is_some() && !matches!(self.progress, Progress::Durable)
+    pub fn has_shadows(&self) -> bool {
+        self.has_shadows
     }
 
-    pub fn can_shadow(&self, blocks: usize) -> bool {
-        self.shadow_blocks.is_some_and(|most| shadow::most_blocks(blocks) <= most)
-            && !self.holds_up_a_shadow()
+    /// Whether a shadow may be written while an earlier one is in flight.
+    pub fn overlaps(&self) -> bool {
+        self.places.len() > 2
     }
 
-    /// Copies the frame that was added last, and its data. All earlier frames must be durable, and are sealed by it.
-    pub fn write_shadow(&mut self, io: &mut Io, identity: &Identity, blocks: &[(u64, &[u8])]) {
-        assert!(self.can_shadow(blocks.len()), "a shadow would overwrite something");
+    /// Whether a shadow of so many blocks would fit a place.
+    pub fn has_room_for(&self, blocks: usize) -> bool {
+        self.has_shadows && shadow::most_blocks(blocks) <= self.places[0].len() as u64
+    }
+
+    /// Whether the next frame could have a shadow. That seals only what is durable, so every other must have its own.
+    pub fn is_ready_for_a_shadow(&self, durable: Mark) -> bool {
+        let seals_the_rest = self.unsealed.back().is_none_or(|frame| frame.end <= durable);
+        self.has_shadows && seals_the_rest && self.has_a_free_place(durable)
+    }
+
+    /// How many of `proving` are no longer needed, once one more is written.
+    fn finished(&self, durable: Mark) -> usize {
+        let is_finished =
+            |it: &&Proving| matches!(it.progress, Progress::Durable) && it.end <= durable;
+        self.proving.iter().take_while(is_finished).count()
+    }
+
+    fn has_a_free_place(&self, durable: Mark) -> bool {
+        self.proving.len() - self.finished(durable) < self.places.len() - 1
+    }
+
+    /// Copies the frame that was added last, and its data. It must have been ready for that frame.
+    pub fn write_shadow(
+        &mut self,
+        io: &mut Io,
+        identity: &Identity,
+        durable: Mark,
+        blocks: &[(u64, &[u8])],
+    ) {
         let Unsealed { first, end, .. } =
             self.unsealed.drain(..).next_back().expect("it was added");
-        let stamp = Stamp { session: self.newest.session, durable: first, is_shadow: true };
-        self.write(io, end, stamp.encode(identity, blocks, 1));
+        let stamp =
+            Stamp { session: self.newest.session, durable: durable.sequence, frame: Some(first) };
+        self.write(io, durable, end, stamp.encode(identity, blocks, self.next_offset()));
     }
 
     /// Writes the next seal if its turn has come. It announces what is `written`, which one barrier will cover.
@@ -101,12 +138,12 @@ impl Sealer {
         durable: Mark,
         written: Mark,
     ) {
-        let covered = match self.shadow_blocks {
-            Some(_) => self.unsealed.partition_point(|frame| frame.end <= durable),
-            None => self.unsealed.partition_point(|frame| self.newest.next_covers(frame.first)),
+        let covered = match self.has_shadows {
+            true => self.unsealed.partition_point(|frame| frame.end <= durable),
+            false => self.unsealed.partition_point(|frame| self.newest.next_covers(frame.first)),
         };
         let is_due = covered > 0 && self.unsealed[covered - 1].end <= durable;
-        if !is_due || !matches!(self.progress, Progress::Durable) {
+        if !is_due || !self.has_a_free_place(durable) {
             return;
         }
         let Unsealed { end, last_piece, .. } =
@@ -119,34 +156,66 @@ impl Sealer {
             last_piece,
         };
         let mut seal = self.newest.encode(identity);
-        if self.shadow_blocks.is_some() {
-            let stamp =
-                Stamp { session: self.newest.session, durable: end.sequence, is_shadow: false };
-            seal = stamp.encode(identity, &[(SEAL_ADDRESSES[0], &seal)], 1);
+        if self.has_shadows {
+            let stamp = Stamp { session: self.newest.session, durable: end.sequence, frame: None };
+            seal = stamp.encode(identity, &[(SEAL_ADDRESSES[0], &seal)], self.next_offset());
         }
-        self.write(io, end, seal);
+        self.write(io, durable, end, seal);
     }
 
-    fn write(&mut self, io: &mut Io, end: Mark, blocks: Buffer) {
-        (self.newest_ticket, self.progress) = (end.ticket, Progress::Writing);
-        io.write(Purpose::WriteSeal, 0, self.places[0], blocks);
-        self.places.reverse();
+    fn next_number(&self) -> u64 {
+        self.first_proving + self.proving.len() as u64
     }
 
-    pub fn finish_write(&mut self, sync_method: SyncMethod, barriers: &mut Barriers) {
-        match sync_method {
-            SyncMethod::Fua => self.become_durable(),
-            SyncMethod::Barrier => self.progress = Progress::Flushing(barriers.request()),
-        }
+    fn next_place(&self) -> usize {
+        (self.next_number() % self.places.len() as u64) as usize
+    }
+
+    fn next_offset(&self) -> usize {
+        self.next_place() * self.places[0].len()
+    }
+
+    fn write(&mut self, io: &mut Io, durable: Mark, end: Mark, blocks: Buffer) {
+        assert!(
+            self.has_a_free_place(durable),
+            "a seal or a shadow would overwrite one that is needed"
+        );
+        let (number, place) =
+            (self.next_number(), &self.places[self.next_place()][..blocks.blocks()]);
+        let requests = if place[place.len() - 1] - place[0] < place.len() as u64 {
+            io.write(Purpose::WriteSeal, number, place[0], blocks);
+            1
+        } else {
+            let blocks = place.iter().copied().zip(blocks.chunks(holdfast_block::BLOCK_BYTES));
+            io.write_blocks(Purpose::WriteSeal, number, &Vec::from_iter(blocks))
+        };
+        let finished = self.finished(durable);
+        self.proving.drain(..finished);
+        self.first_proving += finished as u64;
+        self.proving.push_back(Proving { end, progress: Progress::Writing(requests) });
+    }
+
+    pub fn finish_write(&mut self, number: u64, sync_method: SyncMethod, barriers: &mut Barriers) {
+        let progress = &mut self.proving[(number - self.first_proving) as usize].progress;
+        *progress = match (*progress, sync_method) {
+            (Progress::Writing(requests @ 2..), _) => Progress::Writing(requests - 1),
+            (_, SyncMethod::Fua) => Progress::Durable,
+            (_, SyncMethod::Barrier) => Progress::Flushing(barriers.request()),
+        };
+        self.raise_sealed_ticket();
     }
 
     pub fn finish_barrier(&mut self, barriers: &Barriers) {
-        if matches!(self.progress, Progress::Flushing(it) if barriers.has_completed(it)) {
-            self.become_durable();
+        for Proving { progress, .. } in &mut self.proving {
+            if matches!(*progress, Progress::Flushing(it) if barriers.has_completed(it)) {
+                *progress = Progress::Durable;
+            }
         }
+        self.raise_sealed_ticket();
     }
 
-    fn become_durable(&mut self) {
-        (self.sealed_ticket, self.progress) = (self.newest_ticket, Progress::Durable);
+    fn raise_sealed_ticket(&mut self) {
+        let durable = self.proving.iter().take_while(|it| matches!(it.progress, Progress::Durable));
+        self.sealed_ticket = durable.last().map_or(self.sealed_ticket, |it| it.end.ticket);
     }
 }

@@ -222,8 +222,8 @@ impl Replay {
         let rebuilt = self.rebuilt.iter().filter(|(it, _)| *it < self.durable).count() as u64;
         let Self { mut superblock, mut loaded, end, .. } = self;
         let shadows = &self.seals.shadows;
-        let proof = shadows.next_proof(&superblock, &mut loaded, options.tears_cleanly)?;
-        if superblock.proof.places().is_none() {
+        let proof = shadows.next_proof(&superblock, &mut loaded, options)?;
+        if !superblock.proof.has_shadows() {
             stamp_places(&superblock, proof, io);
         }
         io.write_blocks(Purpose::WriteData, 0, &self.restored);

@@ -50,6 +50,11 @@ impl ByHand {
         it
     }
 
+    fn places(&mut self) -> Vec<Vec<u64>> {
+        let store = self.rig.store();
+        store.proof().places(store.layout())
+    }
+
     fn pass(&mut self, span: Duration) {
         self.rig.now = self.rig.now + span;
         let now = self.rig.now;
@@ -240,7 +245,7 @@ fn a_seal_shares_the_next_batchs_barrier() {
 fn a_frame_is_reported_only_with_its_shadow_and_its_shadow_only_with_it() {
     for is_shadow_first in [false, true] {
         let mut it = ByHand::from_seed(SHADOWS + FUA_SEEDS.start);
-        let [place, _] = it.rig.store().proof().places().unwrap();
+        let place = it.places()[0][0];
         it.write(1);
         it.complete(|operation| (operation.range().start == place) == is_shadow_first);
         it.rig.start_one();
@@ -249,6 +254,33 @@ fn a_frame_is_reported_only_with_its_shadow_and_its_shadow_only_with_it() {
         it.rig.start_one();
         assert_eq!((it.rig.history.unacknowledged(), it.held.len()), (0, 0));
     }
+}
+
+#[test]
+fn with_fua_shadows_overlap_in_all_places_but_one_and_are_reported_in_order() {
+    let mut it = ByHand::from_seed(SHADOWS + FUA_SEEDS.start);
+    let first = it.places()[0][0];
+    assert_eq!(Vec::from_iter((0..9).map(|_| it.write(1))), [1, 1, 1, 1, 1, 1, 1, 0, 0]);
+    it.complete(|operation| operation.range().start != first);
+    it.rig.start_one();
+    assert_eq!((it.rig.history.unacknowledged(), it.held.len()), (9, 1));
+    it.complete(has_fua);
+    it.rig.start_one();
+    assert_eq!(it.rig.history.unacknowledged(), 0);
+}
+
+#[test]
+fn no_shadow_follows_a_batch_in_flight_that_has_none() {
+    let mut it = ByHand::from_seed(SHADOWS + FUA_SEEDS.start);
+    let before = it.rig.store().stats().seal_blocks;
+    assert_eq!([it.write(100), it.write(1)], [1, 0]);
+    assert_eq!(it.rig.store().stats().seal_blocks, before);
+    it.complete(has_fua);
+    it.rig.start_one();
+    assert_eq!(
+        (it.rig.history.unacknowledged(), it.rig.store().stats().seal_blocks),
+        (0, before + 2)
+    );
 }
 
 /// Other tests aim their power cuts by these reports.

@@ -163,7 +163,7 @@ fn crash(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
     tally.add("cuts during a barrier", flushing);
     let has_fua = |operation: &Operation| matches!(operation, Operation::Write { fua: true, .. });
     tally.add("cuts during a write with FUA", rig.drive.in_flight().any(has_fua));
-    tally.add("cuts with shadows", rig.store().proof().places().is_some());
+    tally.add("cuts with shadows", rig.store().proof().has_shadows());
     tally.add("cuts during a checkpoint", activity.checkpoint);
     tally.add("cuts during a compaction", activity.compaction);
     tally.add("cuts during a discard", activity.discard);
@@ -180,7 +180,7 @@ fn recover(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
         let interrupt = work.random.random_ratio(1, 3);
         let events = if interrupt { work.random.random_range(1..80) } else { u32::MAX };
         match rig.open_within(false, events) {
-            Some(Err(OpenError::NoShadows { .. })) => rig.tears_cleanly = None,
+            Some(Err(OpenError::NoShadows)) => rig.tears_cleanly = None,
             Some(result) => return result.expect("an honest drive always opens"),
             None if work.random.random_ratio(1, 4) => rig.kill(),
             None => {

@@ -2,7 +2,9 @@
 
 use holdfast_block::{BLOCK_BYTES, GroupId};
 use holdfast_drive::sim::{Image, UNREADABLE};
-use holdfast_store::{OpenError, Proof, SEAL_ADDRESSES, Tuning};
+use holdfast_drive::{SyncMethod, blocking};
+use holdfast_format::Release;
+use holdfast_store::{Identify, OpenError, Proof, SEAL_ADDRESSES, Tuning};
 use rand::Rng;
 
 use crate::campaign::{CLEAN, FUA_SEEDS, SHADOWS, Tally, campaign_from};
@@ -71,8 +73,9 @@ impl LastWrite {
 }
 
 fn places(rig: &mut Rig) -> Vec<u64> {
-    let (places, blocks) = (rig.store().proof().places(), rig.store().layout().shadow_blocks());
-    places.expect("it has shadows").into_iter().flat_map(|it| it..it + blocks).collect()
+    let store = rig.store();
+    assert!(store.proof().has_shadows());
+    store.proof().places(store.layout()).concat()
 }
 
 fn has_doubts(rig: &mut Rig) -> bool {
@@ -83,18 +86,32 @@ fn has_doubts(rig: &mut Rig) -> bool {
 fn a_small_commit_takes_one_barrier_and_a_large_one_two() {
     let blocks = 32 << 10;
     let mut rig = Rig::formatted(SHADOWS, blocks, Tuning::for_drive(blocks));
-    let mut cost = |blocks: u16| {
+    let mut cost = |(writes, blocks): (u32, u16)| {
         let before = rig.store().stats();
-        rig.commit(write(object(0), 0, blocks, blocks.into()));
+        for n in 0..writes {
+            rig.submit(write(object(n), 0, blocks, blocks.into())).unwrap();
+        }
+        rig.run_until(|rig| rig.history.unacknowledged() == 0);
         let after = rig.store().stats();
-        (after.barriers - before.barriers, after.seal_blocks - before.seal_blocks)
+        let copied = (after.seal_blocks - before.seal_blocks > 1)
+            .then_some(after.seal_blocks - before.seal_blocks);
+        rig.settle();
+        (
+            after.barriers - before.barriers,
+            copied.map(|it| 100 * it / u64::from(writes * u32::from(blocks))),
+        )
     };
-    assert_eq!([1, 3, 59, 60, 256].map(&mut cost), [(1, 2), (1, 4), (1, 63), (2, 1), (2, 1)]);
+    assert_eq!([(1, 1), (1, 3)].map(&mut cost), [(1, Some(200)), (1, Some(133))]);
+    for batch in [(1, 64), (4, 58)] {
+        assert!(matches!(cost(batch), (1, Some(105..=110))), "{batch:?}");
+    }
+    // A stream, and more than a place holds.
+    assert_eq!([(2, 64), (1, 256), (4, 63)].map(&mut cost), [(2, None); 3]);
 }
 
 #[test]
 fn under_load_each_barrier_reports_all_that_came_before_the_last() {
-    for seed in [SHADOWS, SHADOWS + FUA_SEEDS.start] {
+    for (seed, most_frames) in [(SHADOWS, 50), (SHADOWS + FUA_SEEDS.start, 100)] {
         let blocks = 32 << 10;
         let mut rig = Rig::formatted(seed, blocks, Tuning::for_drive(blocks));
         let before = rig.store().stats();
@@ -105,7 +122,7 @@ fn under_load_each_barrier_reports_all_that_came_before_the_last() {
         rig.run_until(|rig| rig.history.unacknowledged() == 0);
         let after = rig.store().stats();
         let frames = after.journal_blocks - before.journal_blocks;
-        assert!(frames <= 50 && after.barriers - before.barriers <= frames, "{after:?}");
+        assert!(frames <= most_frames && after.barriers - before.barriers <= frames, "{after:?}");
         assert!(after.seal_blocks - before.seal_blocks >= 100 + frames, "a frame had no shadow");
     }
 }
@@ -180,7 +197,8 @@ fn one_old_sector_shows_a_tear_and_one_new_sector_seals_the_frame_before() {
         };
         let (before, expected) = (next.drive.image().clone(), next.history.clone());
         next.commit(write(object(2), 0, 1, 11));
-        let [first, second] = next.store().proof().places().unwrap();
+        let layout = next.store().layout().clone();
+        let [first, second] = [0, 1].map(|n| next.store().proof().places(&layout)[n][0]);
         let (mut image, mut landed) = (before.clone(), *before.block(second));
         landed[..512].copy_from_slice(&next.drive.image().block(second)[..512]);
         image.set_block(second, &landed);
@@ -193,6 +211,35 @@ fn one_old_sector_shows_a_tear_and_one_new_sector_seals_the_frame_before() {
     });
 }
 
+/// No stamp says that any of them is durable, so each rests on its own shadow.
+#[test]
+fn overlapping_writes_each_survive_rot_or_are_doubted() {
+    let mut rig = Rig::small(SHADOWS + FUA_SEEDS.start);
+    let (layout, before) = (rig.store().layout().clone(), rig.drive.image().clone());
+    for n in 0..3 {
+        rig.submit(write(object(n), 0, 1, u64::from(n) + 1)).unwrap();
+        while rig.start_one() {}
+    }
+    rig.run_until(|rig| rig.history.unacknowledged() == 0);
+    let places = rig.store().proof().places(&layout);
+    rig.power_cut();
+    let image = rig.drive.image().clone();
+    let written = (0..SMALL).filter(|&at| image.block(at) != before.block(at));
+    let originals = Vec::from_iter(written.filter(|at| !places.concat().contains(at)));
+    assert_eq!(originals.len(), 6);
+    for also in [&[][..], &places[0], &places[1], &places[2]] {
+        let mut image = image.clone();
+        originals.iter().chain(also).for_each(|&at| image.set_block(at, &GARBAGE));
+        let mut twin = rig.twin(image, 0);
+        twin.open(false).unwrap();
+        match also {
+            [] => assert_eq!(twin.verify_whole(), rig.history.current),
+            // The next shadow repeats its record, but not its data.
+            _ => assert!(has_doubts(&mut twin)),
+        }
+    }
+}
+
 fn cut_and_count_doubts(seed: u64, tally: &mut Tally) {
     let mut rig = Rig::small(seed);
     let mut work = Workload::new(seed, rig.store().space().capacity);
@@ -201,17 +248,21 @@ fn cut_and_count_doubts(seed: u64, tally: &mut Tally) {
         rig.power_cut();
         for _ in 0..2 {
             let events = work.random.random_range(8..64);
+            rig.sync_method = pick(
+                &mut work.random,
+                &[rig.sync_method, rig.sync_method, SyncMethod::Fua, SyncMethod::Barrier],
+            );
             rig.tears_cleanly =
                 pick(&mut work.random, &[None, Some(true), Some(true), Some(false)]);
             let outcome = rig.open_within(false, events).transpose();
-            assert!(matches!(outcome, Ok(_) | Err(OpenError::NoShadows { .. })), "{outcome:?}");
+            assert!(matches!(outcome, Ok(_) | Err(OpenError::NoShadows)), "{outcome:?}");
             rig.power_cut();
         }
         rig.tears_cleanly = None;
         rig.open(false).unwrap();
         tally.add("doubts", has_doubts(&mut rig));
         tally.add("returns to seals", rig.store().proof() == Proof::SealsAfterGarbage);
-        tally.add("lives with shadows", rig.store().proof().places().is_some());
+        tally.add("lives with shadows", rig.store().proof().has_shadows());
         tally.add("cuts that took changes", rig.verify() > 0);
         if has_doubts(&mut rig) {
             return;
@@ -252,14 +303,14 @@ fn a_drive_keeps_its_shadows_until_it_is_told_otherwise_or_garbles_one() {
     };
     let shadows = reopened(None, false);
     assert!(matches!(shadows, (Proof::Shadows { .. }, 0)));
-    assert_eq!(reopened(None, true), (Proof::SealsAfterGarbage, 8));
-    assert_eq!(reopened(None, false), (Proof::SealsAfterGarbage, 8));
+    assert_eq!(reopened(None, true), (Proof::SealsAfterGarbage, 16));
+    assert_eq!(reopened(None, false), (Proof::SealsAfterGarbage, 16));
     assert!(matches!(reopened(Some(true), false), (Proof::Shadows { .. }, 0)));
-    assert_eq!(reopened(Some(false), false), (Proof::Seals, 8));
+    assert_eq!(reopened(Some(false), false), (Proof::Seals, 16));
 }
 
 #[test]
-fn a_drive_of_an_earlier_release_or_without_room_is_refused_and_unchanged() {
+fn a_drive_without_room_is_refused_and_unchanged() {
     let mut full = Rig::small(SHADOWS);
     full.kill();
     full.tears_cleanly = Some(false);
@@ -271,11 +322,35 @@ fn a_drive_of_an_earlier_release_or_without_room_is_refused_and_unchanged() {
         full.commit(write(object(block / 256), (block % 256) as u16, 1, u64::from(block) + 1));
         full.settle();
     }
-    for (mut rig, reason) in [(Rig::small(0), "upgrade"), (full, "full")] {
-        rig.power_cut();
-        let before = rig.drive.image().clone();
-        rig.tears_cleanly = Some(true);
-        let Err(OpenError::NoShadows { why }) = rig.open(false) else { panic!("{reason}") };
-        assert!(why.contains(reason) && *rig.drive.image() == before);
-    }
+    full.power_cut();
+    let before = full.drive.image().clone();
+    full.tears_cleanly = Some(true);
+    assert!(matches!(full.open(false), Err(OpenError::NoShadows)));
+    assert!(*full.drive.image() == before);
+}
+
+#[test]
+fn shadows_raise_the_format_only_while_they_last_and_never_the_release() {
+    let mut rig = Rig::small(0);
+    let mut reopened = |tears_cleanly, active| {
+        rig.store().raise_release(active);
+        rig.commit(write(object(0), 0, 1, 1));
+        rig.store().request_checkpoint();
+        rig.settle();
+        rig.kill();
+        rig.tears_cleanly = tears_cleanly;
+        rig.open(false).unwrap();
+        rig.verify();
+        rig.kill();
+        let label = blocking::run(&mut rig.drive, &mut rig.now, Identify::new(SMALL, None));
+        rig.open(false).unwrap();
+        rig.verify();
+        (label.unwrap().format, rig.store().release())
+    };
+    assert_eq!(reopened(Some(true), Release::THREE), (13, Release::THREE));
+    assert_eq!(reopened(None, Release::THREE), (13, Release::THREE));
+    assert_eq!(reopened(Some(false), Release::THREE), (12, Release::THREE));
+    assert_eq!(reopened(Some(true), Release::THREE), (13, Release::THREE));
+    assert_eq!(reopened(None, Release::FOUR), (13, Release::FOUR));
+    assert_eq!(reopened(Some(false), Release::FOUR), (13, Release::FOUR));
 }

@@ -125,6 +125,8 @@ enum Action {
         #[arg(long, value_name = "NAME")]
         project: Option<String>,
         #[command(flatten)]
+        placing: super::pool::Placing,
+        #[command(flatten)]
         gateway: gateway::Args,
     },
     /// List the backups of one volume, or of all, oldest first.
@@ -261,7 +263,14 @@ pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Res
             due::run(&open(&to)?, &gateway.find(cluster)?, &listing, jobs, json)
         }
         Action::Restore {
-            names, together: false, all_of: None, place, project, gateway, ..
+            names,
+            together: false,
+            all_of: None,
+            place,
+            project,
+            placing,
+            gateway,
+            ..
         } => {
             let [backup, new] = &names[..] else {
                 bail!(
@@ -270,20 +279,31 @@ pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Res
             };
             let (gateway, backup, name) = (&gateway.find(cluster)?, backup.parse()?, new.clone());
             let volume = match &place.from[..] {
-                "-" => restore::Target { gateway, name, project }
+                "-" => restore::Target { gateway, name, project, placing }
                     .restore_stream(key()?.as_ref(), &backup)?,
-                url => {
-                    Restorer { repository: &open(url)?, gateway, project, suffix: String::new() }
-                        .alone(&backup, name)?
+                url => Restorer {
+                    repository: &open(url)?,
+                    gateway,
+                    project,
+                    placing,
+                    suffix: String::new(),
                 }
+                .alone(&backup, name)?,
             };
             if json { print_json(&volume) } else { Ok(()) }
         }
-        Action::Restore { names, all_of, suffix, jobs, place, project, gateway, .. } => {
+        Action::Restore {
+            names, all_of, suffix, jobs, place, project, placing, gateway, ..
+        } => {
             ensure!(place.from != "-", ONE_THROUGH_A_PIPE);
             let (repository, gateway) = (&open(&place.from)?, &gateway.find(cluster)?);
-            let restorer =
-                Restorer { repository, gateway, project, suffix: suffix.unwrap_or_default() };
+            let restorer = Restorer {
+                repository,
+                gateway,
+                project,
+                placing,
+                suffix: suffix.unwrap_or_default(),
+            };
             let named = names.iter().map(|it| it.parse()).collect::<Result<Vec<_>, _>>()?;
             let (volumes, outcome) = match all_of {
                 Some(project) => restorer.all_of(&project, jobs),

@@ -17,6 +17,7 @@ use holdfast_runtime::client::Opening;
 use super::gateway::{Gateway, connect};
 use super::{Named, Settings, progress};
 use crate::commands::images::{self, if_found};
+use crate::commands::pool::Placing;
 use crate::units::format_size;
 
 const MARK_LABEL: &str = "holdfast/restored";
@@ -30,6 +31,7 @@ pub struct Target<'a> {
     pub gateway: &'a Gateway,
     pub name: String,
     pub project: Option<String>,
+    pub placing: Placing,
 }
 
 /// What a member of a set has been filled from, and in which of its generations.
@@ -150,6 +152,8 @@ impl Target<'_> {
                     .map_or_else(|| Settings::own_project(origin, self.gateway), Ok)?,
             ),
             serial: Some(serial),
+            pool: self.placing.pool.clone(),
+            tier: self.placing.tier.clone(),
             ..NewVolume::default()
         })
     }

@@ -11,11 +11,13 @@ use super::gateway::Gateway;
 use super::restore::{Pin, Target};
 use super::{Named, Settings};
 use crate::commands::images::if_found;
+use crate::commands::pool::Placing;
 
 pub struct Restorer<'a> {
     pub repository: &'a Repository,
     pub gateway: &'a Gateway,
     pub project: Option<String>,
+    pub placing: Placing,
     /// Each new volume is called as the old one was, with this added.
     pub suffix: String,
 }
@@ -25,7 +27,12 @@ pub type Chosen = (String, Backup);
 
 impl Restorer<'_> {
     pub(super) fn target(&self, name: String) -> Target<'_> {
-        Target { gateway: self.gateway, name, project: self.project.clone() }
+        Target {
+            gateway: self.gateway,
+            name,
+            project: self.project.clone(),
+            placing: self.placing.clone(),
+        }
     }
 
     pub(super) fn new_name(&self, volume: &str) -> String {

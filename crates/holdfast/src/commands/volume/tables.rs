@@ -1,6 +1,6 @@
 //! What `holdfast volume` prints for people to read.
 
-use holdfast_manager::api::{SlowCommitInfo, VolumeInfo};
+use holdfast_manager::api::{DEFAULT_POOL, SlowCommitInfo, VolumeInfo};
 
 use crate::commands::schedule;
 use crate::listing::{print_table, word};
@@ -38,6 +38,8 @@ pub fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ("name", Some(volume.name)),
         ("id", Some(volume.id.to_string())),
         ("project", Some(volume.project)),
+        ("pool", Some(volume.pool).filter(|it| it != DEFAULT_POOL)),
+        ("tier", Some(volume.tier).filter(|it| it != DEFAULT_POOL)),
         ("created", volume.created_at.map(date)),
         ("protected", volume.protected.then(|| "yes".to_owned())),
         ("size", Some(format_size(volume.size_bytes))),

@@ -12,6 +12,7 @@ mod credentials;
 mod jobs;
 mod map_rebuild;
 mod places;
+mod pools;
 mod projects;
 mod snapshots;
 mod trash;

@@ -1,12 +1,13 @@
-//! The way from the etcd and HTTP threads to the core's.
+//! The way from the other threads to the core's.
 //!
 //! Invariant: it is bounded, and the core's thread is woken after everything that is put in.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_manager::{api, etcd};
+use holdfast_manager::{Findings, api, etcd};
 use mio::{Registry, Token, Waker};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -14,6 +15,7 @@ const CAPACITY: usize = 4096;
 
 pub type Reply = oneshot::Sender<Result<api::Response, api::Error>>;
 
+#[allow(clippy::large_enum_variant, reason = "each is taken soon, and the queue is short")]
 pub enum Input {
     Etcd(etcd::Event),
     /// What a peer answered to a question that was sent at `asked`.
@@ -22,6 +24,8 @@ pub enum Input {
         asked: Time,
         state: api::PeerState,
     },
+    /// With how long the look took.
+    Findings(Box<Findings>, Duration),
     /// With the revision that its caller saw.
     Call(api::Request, Option<etcd::Revision>, api::Caller, Reply),
     /// Answered with what hinders the manager, if anything.
@@ -63,6 +67,12 @@ impl Sender {
     pub async fn probes_wanted(&mut self) {
         if self.probes_wanted.changed().await.is_err() {
             std::future::pending().await
+        }
+    }
+
+    pub fn send_blocking(&self, input: Input) {
+        if self.queue.blocking_send(input).is_ok() {
+            self.waker.wake().expect("an eventfd can always be signalled");
         }
     }
 

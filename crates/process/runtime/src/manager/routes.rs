@@ -4,6 +4,7 @@
 
 mod jobs;
 mod listings;
+mod pools;
 mod projects;
 mod trash;
 mod upgrades;
@@ -81,6 +82,7 @@ pub(super) fn all() -> Routes {
     volumes(&mut api);
     attachments(&mut api);
     snapshots(&mut api);
+    pools::add(&mut api);
     projects::add(&mut api);
     trash::add(&mut api);
     jobs::add(&mut api);

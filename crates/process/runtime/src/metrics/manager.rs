@@ -4,21 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use holdfast_manager::api::{
-    DriveCondition, DriveStatus, EtcdDatabase, LimpStatus, PeerStatus, ProjectInfo, Rebuild,
-    Severity, Status, VolumeUse,
+    DriveCondition, DriveStatus, EtcdDatabase, LimpStatus, PeerStatus, PoolInfo, ProjectInfo,
+    Severity, Status,
 };
 
 use super::Figures;
 use super::page::Page;
 
-pub struct ManagerFigures {
-    pub status: Status,
-    pub rebuild: Option<Rebuild>,
-    pub projects: Vec<ProjectInfo>,
-    pub volumes: Vec<VolumeUse>,
-}
-
-impl Figures for ManagerFigures {
+impl Figures for holdfast_manager::Figures {
     const ROLE: &str = "manager";
 
     fn describe(managers: &[Arc<Self>], page: &mut Page) {
@@ -80,6 +73,7 @@ impl Figures for ManagerFigures {
 
         describe_control_plane(status, page);
         describe_limps(status, page);
+        describe_pools(&status.pools, page);
         describe_projects(projects, page);
         let audience = page.audience;
         let uses = volumes.iter().map(|it| (audience.volume(it.id, &it.name), it.used_bytes));
@@ -118,6 +112,20 @@ impl Figures for ManagerFigures {
             [("critical", problems(Severity::Critical)), ("warning", problems(Severity::Warning))];
         count_by("problems", "What `holdfast status` lists", "severity", &severities);
     }
+}
+
+fn describe_pools(pools: &[PoolInfo], page: &mut Page) {
+    let labels = |it: &PoolInfo| vec![("pool", it.name.clone()), ("tier", it.tier.clone())];
+    let mut describe = |name, help, figure: fn(&PoolInfo) -> u64| {
+        page.gauges(name, help, pools.iter().map(|it| (labels(it), figure(it))));
+    };
+    describe("pool_capacity_bytes", "Of its drives that are up", |it| it.capacity_bytes);
+    describe("pool_used_bytes", "On those, all copies", |it| it.used_bytes);
+    describe("pool_room_bytes", "What guests can write before it is 85% full", |it| it.room_bytes);
+    describe("pool_provisioned_bytes", "The sum of its volumes' sizes", |it| it.provisioned_bytes);
+    describe("pool_groups_not_serving", "Its groups that are stalled or failing over", |it| {
+        (it.groups - it.groups_serving) as u64
+    });
 }
 
 fn describe_projects(projects: &[ProjectInfo], page: &mut Page) {

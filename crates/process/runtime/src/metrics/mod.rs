@@ -24,7 +24,6 @@ use holdfast_trust::Keyring;
 
 use self::audience::Audience;
 pub use self::gateway::LaneFigures;
-pub use self::manager::ManagerFigures;
 use self::page::Page;
 pub use self::server::{BarrierClock, ShardFigures};
 use crate::http_server::{HttpServer, Peer};
@@ -53,13 +52,23 @@ pub struct Board<F> {
 }
 
 impl<F> Board<F> {
+    pub fn is_due(&self, at: Time) -> bool {
+        self.slot.is_some() && at >= self.due
+    }
+
     pub fn pin_if_due(&mut self, at: Time, figures: impl FnOnce() -> F) {
-        let Some(slot) = self.slot.as_ref().filter(|_| at >= self.due) else { return };
-        let began = now();
-        if let Ok(mut pinned) = slot.try_lock() {
-            *pinned = Some((at, Arc::new(figures())));
+        if self.is_due(at) {
+            let (began, figures) = (now(), figures());
+            self.pin(at, now() - began, figures);
+        }
+    }
+
+    /// `cost` is how long they took to gather.
+    pub fn pin(&mut self, at: Time, cost: Duration, figures: F) {
+        if let Some(Ok(mut pinned)) = self.slot.as_ref().map(|it| it.try_lock()) {
+            *pinned = Some((at, Arc::new(figures)));
             // A thread that wakes once a period must not miss its turn by a hair.
-            self.due = at + (PERIOD / 2).max((now() - began) * THRIFT);
+            self.due = at + (PERIOD / 2).max(cost * THRIFT);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: as with a plain socket, a short read means that there is no more until the next
 //! event. Unlike one, it may hold bytes that it has taken, until [`Write::flush`] succeeds.
 
+use std::cell::Cell;
 use std::io::{self, BufRead, IoSlice, Read, Write};
 use std::ops::Range;
 
@@ -14,13 +15,18 @@ use rustix::net::{RecvFlags, recv};
 
 use crate::sending::Sending;
 
-/// The most that one system call moves, either way. An idle connection touches little of it.
+/// The most that one system call moves, either way.
 const BATCH_BYTES: usize = 128 << 10;
+
+thread_local! {
+    /// A thread's connections take turns with it. So it stays in the cache, and an idle connection has none.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub struct TlsStream {
     socket: TcpStream,
     tls: rustls::Connection,
-    /// rustls would read the socket 4 KiB at a time.
+    /// rustls would read the socket 4 KiB at a time. It has no room unless some of it is still to be decrypted.
     arrived: Vec<u8>,
     decrypted: usize,
     /// The encrypted bytes that have gone into the socket.
@@ -30,7 +36,7 @@ pub struct TlsStream {
 impl TlsStream {
     pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
         tls.set_buffer_limit(Some(BATCH_BYTES));
-        Self { socket, tls, arrived: Vec::with_capacity(BATCH_BYTES), decrypted: 0, sent: 0 }
+        Self { socket, tls, arrived: Vec::new(), decrypted: 0, sent: 0 }
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -53,7 +59,25 @@ impl TlsStream {
     }
 
     /// Gives `take` up to `room` bytes, in parts, each with how many came before it.
-    fn decrypt(&mut self, room: usize, mut take: impl FnMut(usize, &[u8])) -> io::Result<usize> {
+    fn decrypt(&mut self, room: usize, take: impl FnMut(usize, &[u8])) -> io::Result<usize> {
+        if self.arrived.capacity() == 0 {
+            self.arrived = SPARE.take();
+            self.arrived.reserve_exact(BATCH_BYTES);
+        }
+        let outcome = self.decrypt_arrivals(room, take);
+        if self.decrypted == self.arrived.len() {
+            self.arrived.clear();
+            self.decrypted = 0;
+            SPARE.set(std::mem::take(&mut self.arrived));
+        }
+        outcome
+    }
+
+    fn decrypt_arrivals(
+        &mut self,
+        room: usize,
+        mut take: impl FnMut(usize, &[u8]),
+    ) -> io::Result<usize> {
         let (mut filled, mut is_drained) = (0, false);
         while filled < room {
             let mut reader = self.tls.reader();

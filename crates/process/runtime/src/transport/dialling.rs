@@ -67,9 +67,9 @@ impl Transport {
     }
 
     fn open(&mut self, token: Token, secured: Secured) -> io::Result<()> {
-        let mut opening = Opening::new(secured)?;
+        let opening = Opening::new(secured)?;
         let both = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut opening.stream, token, both)?;
+        self.watchers.watch(&opening.stream, token, both)?;
         self.set_timer(now() + STEP_LIMIT, Timer::GiveUp(token));
         self.openings.insert(token, opening);
         Ok(())

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
@@ -14,8 +14,7 @@ use holdfast_map::Endpoint;
 use holdfast_trust::{Anonymous, Distrust, Keyring, Role};
 use holdfast_wire::handshake::{Challenge, GREETING_BYTES, Greeting, Greetings, Member, Side};
 use holdfast_wire::notice::{Refusal, Refusals};
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
+use mio::{Interest, Token};
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,6 +23,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::breakage::{Breakage, BreakageLog};
+use super::loan::Watchers;
 use super::peer_trust::PeerTrust;
 use super::socket;
 use crate::now;
@@ -71,13 +71,13 @@ impl Handshakes {
     pub fn start(
         (own, keyring, encryption): (Member, Arc<Keyring>, Encryption),
         listener: Option<std::net::TcpListener>,
-        registry: &Registry,
+        watchers: &Watchers,
         token: Token,
     ) -> io::Result<Self> {
         // Started by the first dial, its threads would be confined to that worker's core.
         LazyLock::force(&DIALLING);
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        registry.register(&mut SourceFd(&bell.as_raw_fd()), token, Interest::READABLE)?;
+        watchers.watch(&bell, token, Interest::READABLE)?;
         let (sender, outcomes) = mpsc::channel(MOST_WAITING);
         let logs = Mutex::default();
         let shared = Arc::new(Shared { own, keyring, encryption, outcomes: sender, bell, logs });

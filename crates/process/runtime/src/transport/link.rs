@@ -35,6 +35,8 @@ pub(super) struct Link {
     pub outbox: FrameWriter,
     /// It is in the list for the next flush.
     pub listed: bool,
+    /// Until then, what is in the outbox waits for company.
+    pub gathers_until: Option<Time>,
     /// The part of a dial that runs on another thread.
     pub dial: Option<Task>,
     pub dial_from: Time,
@@ -73,7 +75,7 @@ impl Link {
             _ => (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
         };
         self.dial_from = now + self.pause;
-        (self.state, self.dial) = (State::Idle, None);
+        (self.state, self.dial, self.gathers_until) = (State::Idle, None, None);
         self.outbox = FrameWriter::default();
     }
 }

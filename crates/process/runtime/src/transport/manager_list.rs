@@ -18,7 +18,7 @@ impl Transport {
             let old = std::mem::replace(&mut self.managers, new);
             if old != self.managers {
                 tracing::info!("the managers are now at {:?}", self.managers);
-                self.new_manager_count = Some(self.managers.len() as u16);
+                self.advice.manager_count = Some(self.managers.len() as u16);
             }
             for (index, address) in old.iter().enumerate() {
                 if self.managers.get(index) != Some(address) {

@@ -5,7 +5,7 @@
 //! unacknowledged, we send a tiny *probe* after it. That it is overdue can be told only if the
 //! receiver does not sit on its acknowledgement, for 40 ms as Linux would, so we send those sooner.
 //!
-//! Invariant: a connection that is idle, or busy in both directions, costs no system call here, and one message
+//! Invariant: a connection that is idle, or busy in both directions, costs at most a system call a second here, and one message
 //! is followed by at most [`MAX_PROBES`] probes, spaced by the measured round trip.
 
 use std::mem;
@@ -18,12 +18,9 @@ use mio::Token;
 
 use super::{Transport, socket};
 
-/// How long an acknowledgement may wait for an answer that would carry it for free.
-const ACK_DELAY: Duration = Duration::from_millis(1);
 /// Connections are looked at together, and no more often than this.
 const SWEEP_EVERY: Duration = Duration::from_millis(1);
-/// The longest that the receiver holds an acknowledgement back, and a little more.
-const FIRST_PROBE_AFTER: Duration = Duration::from_millis(3);
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// The pauses double, so by the last one TCP's own timer has taken over.
 const MAX_PROBES: u32 = 6;
 
@@ -41,18 +38,22 @@ pub(super) struct Recovery {
 #[derive(Clone, Copy)]
 struct Tail {
     sent: Time,
+    /// The longest that the receiver holds an acknowledgement back, and a little more.
+    least_patience: Duration,
     check_at: Time,
     probes: u32,
 }
 
 impl Recovery {
-    pub fn note_read(&mut self, now: Time) {
-        self.acknowledge_at.get_or_insert(now + ACK_DELAY);
+    pub fn note_read(&mut self, now: Time, ack_delay: Duration) {
+        self.acknowledge_at.get_or_insert(now + ack_delay);
     }
 
-    pub fn note_written(&mut self, now: Time) {
+    pub fn note_written(&mut self, now: Time, ack_delay: Duration) {
         self.acknowledge_at = None;
-        self.tail = Some(Tail { sent: now, check_at: now + FIRST_PROBE_AFTER, probes: 0 });
+        let least_patience = ack_delay * 2 + SWEEP_EVERY;
+        self.tail =
+            Some(Tail { sent: now, least_patience, check_at: now + least_patience, probes: 0 });
     }
 
     fn due_at(&self) -> Option<Time> {
@@ -63,7 +64,7 @@ impl Recovery {
 impl Tail {
     /// It is still unacknowledged. Returns whether to probe now.
     fn is_overdue(&mut self, now: Time, round_trip: Duration) -> bool {
-        let patience = (round_trip * 2).max(FIRST_PROBE_AFTER) * (1 << self.probes);
+        let patience = (round_trip * 2).max(self.least_patience) * (1 << self.probes);
         let is_overdue = now - self.sent >= patience;
         if is_overdue {
             (self.sent, self.probes) = (now, self.probes + 1);
@@ -101,7 +102,12 @@ impl Transport {
     fn recover(&mut self, now: Time, token: Token) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         connection.recovery.is_listed = false;
+        connection.measure_path(now, MEASURE_EVERY);
         if connection.recovery.acknowledge_at.take_if(|at| *at <= now).is_some() {
+            let peer = connection.peer;
+            if self.links.get(&peer).is_some_and(|link| link.gathers_until.is_some()) {
+                return self.write(peer);
+            }
             socket::acknowledge_now(connection.socket());
         }
         let Some(mut tail) = connection.recovery.tail.take_if(|tail| tail.check_at <= now) else {
@@ -129,7 +135,7 @@ mod tests {
     /// When a message that is never acknowledged is probed, in milliseconds after it was written.
     fn probe_times(round_trip_ms: u64) -> Vec<u128> {
         let mut recovery = Recovery::default();
-        recovery.note_written(Time(0));
+        recovery.note_written(Time(0), Duration::from_millis(1));
         let (mut tail, mut times) = (recovery.tail.unwrap(), Vec::new());
         while tail.probes < MAX_PROBES {
             let now = tail.check_at;

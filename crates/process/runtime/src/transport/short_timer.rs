@@ -12,6 +12,7 @@ use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use super::socket::set_option;
 
@@ -31,6 +32,16 @@ const BPF_FUNC_SETSOCKOPT: i32 = 49;
 pub(super) fn shorten(socket: &impl AsRawFd) -> io::Result<()> {
     set_option(socket, TCP_RTO_MIN_US, LEAST_TIMEOUT_US)
         .or_else(|_| set_option(socket, TCP_BPF_RTO_MIN, LEAST_TIMEOUT_US))
+}
+
+/// Keeps the timer well above the time for which acknowledgements are held back. Returns how long that
+/// may be, which is less than `ack_delay` on a kernel whose timer cannot be chosen.
+pub(super) fn allow_for(socket: &impl AsRawFd, ack_delay: Duration) -> Duration {
+    let timeout = (ack_delay.as_micros() as i32 * 4).max(LEAST_TIMEOUT_US);
+    match set_option(socket, TCP_RTO_MIN_US, timeout) {
+        Ok(()) => ack_delay,
+        Err(_) => ack_delay.min(Duration::from_micros(LEAST_TIMEOUT_US as u64 / 2)),
+    }
 }
 
 /// Whether this process can shorten the timer of its sockets.

@@ -33,6 +33,10 @@ impl FromStr for Cores {
 }
 
 impl Cores {
+    pub(crate) fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Fails unless the kernel lets this process use every one.
     pub fn check(&self) -> io::Result<()> {
         let try_each = || self.0.iter().try_for_each(|&core| pin(core));

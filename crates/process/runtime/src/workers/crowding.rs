@@ -21,7 +21,7 @@ const LONGEST_REST: Duration = Duration::from_secs(5);
 const LASTING_REST: Duration = JUDGE_EVERY.saturating_mul(8);
 
 /// The time for which one thread has been ready to run, and has had no core.
-pub(super) struct RunQueueClock(Option<File>);
+pub(crate) struct RunQueueClock(Option<File>);
 
 impl RunQueueClock {
     pub fn of_this_thread() -> Self {
@@ -38,7 +38,7 @@ impl RunQueueClock {
 }
 
 #[derive(Default)]
-pub(super) struct Crowding {
+pub(crate) struct Crowding {
     judged_at: Time,
     /// The thread's whole wait until then.
     waited: Duration,
@@ -61,6 +61,15 @@ impl Crowding {
             }
         }
         now < self.rests_until
+    }
+
+    /// For a thread that has been parked, which says nothing about its core.
+    pub fn resume(&mut self, now: Time, waited: Option<Duration>) {
+        (self.judged_at, self.waited) = (now, waited.unwrap_or_default());
+    }
+
+    pub fn rests_until(&self) -> Time {
+        self.rests_until
     }
 
     /// Whether it is more than a passing visitor.

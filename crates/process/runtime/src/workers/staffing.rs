@@ -14,6 +14,14 @@ const MOST_LOAD: f64 = 0.5;
 const MARGIN: f64 = 0.9;
 const CALM_SPELL: Duration = Duration::from_secs(1);
 
+/// A busier loop gets a [courier](crate::courier). Under half, the handing over costs more than the queue.
+const LOAD_FOR_A_COURIER: f64 = 0.7;
+
+/// `load` includes that of the courier that it has.
+pub(super) fn needs_courier(load: f64, has_one: bool) -> bool {
+    load > LOAD_FOR_A_COURIER * if has_one { MARGIN } else { 1.0 }
+}
+
 pub(super) struct Staffing {
     /// For each loop, the share of the time that its turns have lately taken.
     loads: Vec<f64>,

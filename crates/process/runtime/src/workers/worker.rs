@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use smallvec::SmallVec;
 
 use super::seat::Seat;
+use super::staffing::needs_courier;
 use super::{BUSY_NANOS, EventLoop, Next, Pool, Waiting};
 use crate::{Reactor, now};
 
@@ -60,6 +61,12 @@ impl<L: EventLoop> Slot<L> {
         self.event_loop.reactor()
     }
 
+    fn recall_transport(&mut self) {
+        if self.event_loop.reactor().recall_transport() {
+            self.deadline = Some(Time(0));
+        }
+    }
+
     fn is_due(&self, now: Time) -> bool {
         self.deadline.is_some_and(|deadline| deadline <= now)
     }
@@ -90,6 +97,9 @@ impl<L: EventLoop> Worker<L> {
             self.exchange_loops()?;
             let now = now();
             let may_spin = self.seat.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
+            if !may_spin {
+                self.slots.iter_mut().for_each(Slot::recall_transport);
+            }
             if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
                 self.sleep(now)?;
             } else if self.look_at_all()? {
@@ -192,8 +202,15 @@ impl<L: EventLoop> Worker<L> {
         slot.busy += ended - began;
         if ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
+            let reactor = slot.event_loop.reactor();
+            slot.busy += reactor.take_couriers_time();
             BUSY_NANOS.fetch_add(slot.busy.as_nanos() as u64, Ordering::Relaxed);
             let load = mem::take(&mut slot.busy).div_duration_f64(span);
+            if !needs_courier(load, reactor.has_lent_transport()) {
+                slot.recall_transport();
+            } else if self.pool.has_spare_cores && self.seat.can_poll() {
+                reactor.lend_transport(ended);
+            }
             self.pool.report(ended, slot.index, load, self.seat.can_poll())?;
         }
         Ok(())

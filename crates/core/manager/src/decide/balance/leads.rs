@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, ServerId};
 use rustc_hash::FxHashMap;
 
@@ -31,13 +30,17 @@ impl Share {
 
 pub fn even_out(view: View) -> Vec<GroupRecord> {
     let map = view.map;
-    let share = |&drive: &DriveId| {
+    let share = |(drive, _)| {
         let due = map.load(drive) as f64 / COPIES as f64;
         (drive, Share { due, excess: -due })
     };
-    let mut shares: BTreeMap<_, _> = map.drives.keys().map(share).collect();
-    for group in map.groups.values() {
+    let mut shares: BTreeMap<_, _> = view.drives().map(share).collect();
+    for group in view.groups() {
         shares.entry(group.members[0].drive).or_default().excess += 1.0;
+    }
+    // Until a deleted pool's drives have been emptied.
+    if view.groups().any(|it| !view.has_all_members_of(it)) {
+        return Vec::new();
     }
     let uneven = shares.iter().filter(|(_, share)| !share.is_tolerable());
     let concerned: BTreeSet<_> = uneven.flat_map(|(&drive, _)| map.groups_on(drive)).collect();
@@ -60,7 +63,8 @@ pub fn even_out(view: View) -> Vec<GroupRecord> {
         shares.entry(next.members[0].drive).or_default().excess += 1.0;
         Some(next)
     };
-    concerned.iter().map(|id| &map.groups[id]).filter_map(pass_on).take(MOST_AT_ONCE).collect()
+    let groups = concerned.iter().map(|id| &map.groups[id]).filter(|it| view.includes(*it.pool));
+    groups.filter_map(pass_on).take(MOST_AT_ONCE).collect()
 }
 
 /// A lost server's copies are pulled from their groups' primaries. Rebuilds, and the dissolving of
@@ -76,7 +80,7 @@ pub fn spread_supplies(view: View, most: usize) -> Vec<GroupRecord> {
     };
     // By the lost server, and then the one that supplies.
     let mut supplies = FxHashMap::<_, usize>::default();
-    for [first, second, third] in view.map.groups.values().filter_map(servers) {
+    for [first, second, third] in view.groups().filter_map(servers) {
         for pair in [(first, second), (second, first), (third, first)] {
             *supplies.entry(pair).or_default() += 1;
         }
@@ -93,5 +97,5 @@ pub fn spread_supplies(view: View, most: usize) -> Vec<GroupRecord> {
         next.members.swap(1, 2);
         Some(next)
     };
-    view.map.groups.values().filter_map(pass_on).take(MOST_AT_ONCE).collect()
+    view.groups().filter_map(pass_on).take(MOST_AT_ONCE).collect()
 }

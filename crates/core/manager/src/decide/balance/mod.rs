@@ -26,11 +26,24 @@ pub enum Need {
     Nothing,
 }
 
-/// Looks at every group, in a few milliseconds for each ten thousand.
+impl Need {
+    /// The lowest stands for a cluster of several pools.
+    pub fn urgency(&self) -> u8 {
+        match self {
+            Self::Found => 0,
+            Self::Drain(_) => 1,
+            Self::Even(_) => 2,
+            Self::Patience => 3,
+            Self::Nothing => 4,
+        }
+    }
+}
+
+/// Looks at every group of the view's pool, in a few milliseconds for each ten thousand.
 pub fn need(view: View, config: &Config) -> Need {
     let mut scales = Scales::new(view, config.moves_per_drive);
     // A move whose source is kept for a lost block may wait for ever.
-    let is_moving = view.map.groups.values().any(|group| {
+    let is_moving = view.groups().any(|group| {
         group.moving.is_some_and(|it| !erasure::is_kept_for_lost_blocks(view, group, it.from))
     });
     let drains = moves::drain(&mut scales);
@@ -41,7 +54,7 @@ pub fn need(view: View, config: &Config) -> Need {
     if !onward.is_empty() {
         return Need::Even(onward);
     }
-    let mut copysets = Copysets::limited(view, config, view.map.groups.len());
+    let mut copysets = Copysets::limited(view, config, view.group_count());
     let mut even_out = |measure| match &mut copysets {
         Some(copysets) => regroup::even_out(&mut scales, copysets, measure),
         None => moves::even_out(&mut scales, measure),

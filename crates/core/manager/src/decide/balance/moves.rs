@@ -37,16 +37,21 @@ pub struct Round<'a, 'b> {
 
 pub fn drain(scales: &mut Scales) -> Vec<GroupRecord> {
     let map = scales.view.map;
-    let leaving = map.drives.keys().filter(|&&drive| map.is_leaving(drive) && map.load(drive) > 0);
-    let mut leaving = leaving.peekable();
+    let view = scales.view;
+    // The pool may have been handed their groups.
+    let of_deleted =
+        map.deleted_pools().filter(|&it| !view.includes(it)).flat_map(|it| map.pools.drives_in(it));
+    let leaving = view.drives().map(|it| it.0).chain(of_deleted.copied());
+    let mut leaving = leaving.filter(|&it| map.is_leaving(it) && map.load(it) > 0).peekable();
     if leaving.peek().is_none() {
         return Vec::new();
     }
     let mut round = Round::new(scales);
-    for (&from, id) in leaving.flat_map(|from| map.groups_on(*from).map(move |id| (from, id))) {
+    for (from, id) in leaving.flat_map(|from| map.groups_on(from).map(move |id| (from, id))) {
         let group = &map.groups[&id];
         let measure = round.measure_for(group);
-        if round.may_move(group, from)
+        if view.includes(*group.pool)
+            && round.may_move(group, from)
             && let Some(to) = round.taker(group, from, measure, |pan| pan.excess(measure) < 0.0)
         {
             round.begin(group, Relocation { from, to: to.drive });

@@ -67,7 +67,7 @@ struct Planner<'a, 'b> {
 pub fn go_on(scales: &mut Scales) -> Vec<GroupRecord> {
     let view = scales.view;
     let mut round = Round::new(scales);
-    for group in view.map.groups.values().filter(|group| group.moving.is_none()) {
+    for group in view.groups().filter(|group| group.moving.is_none()) {
         let Some((&step, later)) = group.onward.split_first() else { continue };
         let taker = round.scales.pans.get(&step.to).filter(|pan| {
             pan.has_room_for(0.0)
@@ -147,7 +147,7 @@ pub fn dissolve(scales: &mut Scales, copysets: &mut Copysets) -> Vec<GroupRecord
 
 impl<'a, 'b> Planner<'a, 'b> {
     fn new(scales: &'b mut Scales<'a>, copysets: &'b mut Copysets, measure: Measure) -> Self {
-        let groups = scales.view.map.groups.values();
+        let groups = scales.view.groups();
         let moving = groups.filter(|it| it.moving.is_some() || !it.onward.is_empty()).count();
         let slots = copysets.most().div_ceil(MOVING_SHARE).saturating_sub(moving).min(MOST_AT_ONCE);
         let (round, surplus, by_fullness) = (Round::new(scales), BTreeSet::new(), Vec::new());

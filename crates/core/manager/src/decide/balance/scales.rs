@@ -96,19 +96,17 @@ impl Pan<'_> {
 impl<'a> Scales<'a> {
     pub fn new(view: View<'a>, moves_per_drive: usize) -> Self {
         let sizes = group_sizes(view);
-        let one_copy = [sizes.iter().sum(), view.map.groups.len() as f64];
+        let one_copy = [sizes.iter().sum(), view.group_count() as f64];
         let mut scales = Self {
             view,
-            pans: (view.map.drives.keys())
-                .filter_map(|&id| Some((id, pan(view, &sizes, id)?)))
-                .collect(),
+            pans: view.drives().filter_map(|(id, _)| Some((id, pan(view, &sizes, id)?))).collect(),
             mean_size: one_copy[0] / one_copy[1].max(1.0),
             sizes,
             supplying: BTreeMap::new(),
             moves_per_drive,
         };
         let mut total = [0.0; 2];
-        for group in view.map.groups.values() {
+        for group in view.groups() {
             let (size, copies) = (scales.size(group.id), scales.weigh(group) as f64);
             total = [total[0] + size * copies, total[1] + copies];
         }

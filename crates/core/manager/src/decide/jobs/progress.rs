@@ -31,10 +31,11 @@ pub fn candidates(map: &Mirror, project: Option<&str>) -> BTreeSet<JobId> {
         }
     });
     let erasures = map.purges.keys().map(|&id| JobId::Volume(id, Aim::Erase));
-    let volumes = map.volumes.values().flat_map(|it| of_volume(map, it));
+    let volumes = map.with_jobs.iter().flat_map(|id| of_volume(map, &map.volumes[id]));
     places.chain([JobId::Scrub(map.scrub_round)]).chain(erasures).chain(volumes).collect()
 }
 
+/// [`VolumeRecord::may_have_a_job`] must hold if there is any.
 fn of_volume(map: &Mirror, volume: &VolumeRecord) -> impl Iterator<Item = JobId> {
     let history = &volume.history;
     let tops = history.snapshots.iter().rev().map(|it| it.top());

@@ -5,6 +5,7 @@
 use std::borrow::Cow;
 
 use holdfast_block::Time;
+use holdfast_map::PoolId;
 use holdfast_wire::catalog::Subject;
 
 use super::{Call, FirstLook};
@@ -29,6 +30,7 @@ impl Call {
         let is_erasable = |it: &VolumeRecord| !lookup::has_clones(map, it);
         match request {
             Request::FinishUpgrade(_) => unsaved(Key::ActiveRelease),
+            Request::Pool(request) => map.lock_on_pool(PoolId::named(request.pool_changed()?)),
             Request::Revoke { serials } => {
                 unsaved(Key::Revoked).filter(|_| serials.iter().all(|it| map.revoked.contains(it)))
             }
@@ -90,7 +92,9 @@ impl Call {
         if matches!(self.request, Request::Detach { force: true, .. }) {
             return None;
         }
-        if matches!(&self.request, Request::Project(it) if it.project_changed().is_some()) {
+        if matches!(&self.request, Request::Project(it) if it.project_changed().is_some())
+            || matches!(&self.request, Request::Pool(it) if it.pool_changed().is_some())
+        {
             return Some(map.version()?.revision);
         }
         let volume = map.volume_named(volume_changed(&self.judged_as(map), map)?)?;

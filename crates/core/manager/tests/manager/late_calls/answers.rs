@@ -105,6 +105,7 @@ fn a_token_outlasts_a_move_a_purge_and_a_rebuild_of_the_map() {
 fn new_project(name: &str) -> Request {
     let (name, quota) = (name.into(), Quota::default());
     Request::Project(ProjectRequest::Create(NewProject {
+        tier_quotas: Default::default(),
         name,
         quota,
         trash_seconds: None,

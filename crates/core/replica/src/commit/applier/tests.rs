@@ -19,7 +19,10 @@ impl Rig {
     /// It has yet to grant any credits.
     fn new() -> Self {
         let mut it = Fixture::new(record(&[A, B, C], &[]));
-        Self { applier: Applier::start(&it.cx(), EPOCH, 1, 0), it }
+        Self {
+            applier: Applier::start(&it.cx(), Position { epoch: EPOCH, held: 0, changes: 0 }, 1),
+            it,
+        }
     }
 
     fn write(&mut self, header: AppendHeader) -> Result<(), Fault> {

@@ -1,6 +1,7 @@
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::GatewayId;
 use holdfast_wire::Message;
+use holdfast_wire::peer::Stint;
 use holdfast_wire::stream::ToLane;
 
 use super::*;
@@ -65,4 +66,20 @@ fn a_stream_hears_nothing_of_the_writes_of_the_one_before_it() {
     assert_eq!(told(&mut rig, &mut later, A, (3, 3)), []);
     assert_eq!(told(&mut rig, &mut later, B, (2, 2)), []);
     assert_eq!(told(&mut rig, &mut later, B, (3, 3)), [(1, 1)]);
+}
+
+#[test]
+fn a_report_has_stints_only_if_every_copy_gave_one_after_the_write_was_sent() {
+    for (is_late, expected) in [(false, &[Stint(1), Stint(2)][..]), (true, &[])] {
+        let (mut rig, mut stream) = (Rig::new(&[A, B]), stream(1));
+        let before = rig.it.shared.now.0;
+        rig.it.pass(std::time::Duration::from_millis(1));
+        write(&mut rig, &mut stream, 1);
+        let after = rig.it.shared.now.0;
+        for (drive, stint, echo) in [(A, 1, after), (B, 2, if is_late { before } else { after })] {
+            rig.hear(drive, |ack| (ack.held, ack.stint, ack.echo) = (1, Stint(stint), Some(echo)));
+        }
+        assert!(rig.sequencer.next_held().is_some());
+        assert_eq!(rig.sequencer.stints_of_all_held().all(), expected);
+    }
 }

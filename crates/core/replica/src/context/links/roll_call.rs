@@ -1,15 +1,17 @@
-//! A second opinion on a peer that has gone quiet: all the other peers are pinged, and asked whether
+//! A second opinion on a peer that has gone quiet: a sample of the other peers are pinged, and asked whether
 //! they still hear from its server.
 //!
 //! Invariant: the answers can only lengthen the wait for a peer up to the long silence, so a peer that
 //! lies about what it has heard delays a failover no more than one that says nothing. Another shard's call
 //! can halve our wait, but nobody is given up without having missed our own.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ServerId, ShardId};
 use holdfast_wire::Message;
+use rustc_hash::FxBuildHasher;
 
 use super::{Link, Links};
 use crate::config::Timing;
@@ -17,6 +19,8 @@ use crate::context::Post;
 
 /// More than a rack's servers. When even more are missing, the fault is probably our own.
 const MOST_MISSING: usize = 64;
+/// So many peers are asked besides those that are missing, however large the fleet.
+const SAMPLE: usize = 24;
 
 impl Links {
     pub(super) fn call_the_roll(&mut self, now: Time, timing: &Timing, post: &mut Post) {
@@ -35,7 +39,18 @@ impl Links {
         let mut overdue = Vec::from_iter(overdue.map(|(shard, _)| shard.server));
         overdue.sort_unstable();
         self.note_missing(now, &overdue, timing);
+        let in_touch = self.peers.iter().filter(|(_, link)| link.is_in_touch());
+        let mut sample = Vec::from_iter(in_touch.map(|(&shard, _)| shard));
+        if sample.len() > SAMPLE {
+            sample.select_nth_unstable_by_key(SAMPLE, |it| FxBuildHasher.hash_one((now.0, it)));
+            sample.truncate(SAMPLE);
+        }
         for (&shard, link) in self.peers.iter_mut().filter(|(_, link)| link.is_in_touch()) {
+            if sample.contains(&shard) {
+                link.sampled = now;
+            } else if missing.binary_search(&shard.server).is_err() {
+                continue;
+            }
             link.ask(now, shard, Message::RollCall { sent: now.0, missing: missing.clone() }, post);
         }
     }
@@ -107,10 +122,12 @@ impl Links {
             let has_answered = link.echoed >= self.roll_call;
             let is_usual = |(_, took)| timing.short_silence(took) <= short_silence;
             let is_quick = link.round_trip.is_some_and(is_usual);
-            if other.server != shard.server {
-                (asked, answered) = (asked + 1, answered + usize::from(has_answered && is_quick));
-            } else if has_answered {
+            if other.server == shard.server && has_answered {
                 return false;
+            }
+            // Those that were asked only because they are missing are no sample of the fleet.
+            if other.server != shard.server && link.sampled == self.roll_call {
+                (asked, answered) = (asked + 1, answered + usize::from(has_answered && is_quick));
             }
         }
         answered > 0 && answered * 3 >= asked

@@ -1,3 +1,4 @@
+use holdfast_block::DriveId;
 use holdfast_map::ServerId;
 
 use super::*;
@@ -305,4 +306,18 @@ fn when_most_peers_are_late_a_dial_that_times_out_is_no_refusal() {
         links.tick(now + timing.heartbeat, timing, &mut post);
         assert!(!links.suspects(VICTIM));
     }
+}
+
+#[test]
+fn a_roll_call_asks_a_sample_of_a_large_fleet_and_still_tells_who_is_silent() {
+    let (mut watcher, timing) = (Watcher::new(), &Timing::default());
+    let others = Vec::from_iter((10..300).map(|server| shard(server, 0)));
+    for &other in &others {
+        watcher.links.watch_also(at(0), other, watcher.links.peers[&VICTIM].peer);
+        watcher.links.handle_pong(at(1000), other, at(1000), timing);
+    }
+    assert_eq!(watcher.time_to_give_up(&others, false), 80);
+    let asked = watcher.links.peers.values().filter(|it| it.pinged > at(1000)).count();
+    // There are two calls, since the first finds the other shard of that server silent too.
+    assert!((24..=2 * 24 + 2).contains(&asked), "{asked}");
 }

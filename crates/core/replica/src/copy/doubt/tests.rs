@@ -167,3 +167,27 @@ fn giving_up_the_third_drive_does_not_settle_the_doubts_of_two_damaged_seals() {
     let stall = Verdict::Stalled(Stall::NewestIsDamaged { intact: A });
     assert_eq!(judge(&record, &[(A, &rotten), (B, &rotten)]), stall);
 }
+
+/// `A` alone answers. `C` may have been dropped for `W` by the next operation, and `B` and `C` are gone for good.
+#[test]
+fn a_doubt_may_hide_a_change_and_the_writes_that_followed_it() {
+    let whole = record(&[A, B, C], &[]);
+    let (group, counted, witnesses) = (whole.id, vec![A, B], vec![W]);
+    let drop = holdfast_map::Proposal {
+        group,
+        config: 2,
+        primary: A,
+        counted,
+        witnesses,
+        close_vote: false,
+    };
+    let mut record = whole.after(&drop).unwrap();
+    record.tail_given_up_on.extend([B, C]);
+    let own = copy(5, 3);
+    assert_eq!(await_missing(&record, &[(A, &own)], own.head), Ok(()));
+    *record.planned = 3;
+    assert_eq!(
+        await_missing(&record, &[(A, &own)], own.head),
+        Err(Stall::TailInDoubt { missing: vec![B, C, W] })
+    );
+}

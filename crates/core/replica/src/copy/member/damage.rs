@@ -20,11 +20,15 @@ use crate::copy::metadata;
 use super::comparison::Disagreements;
 
 const MAX_OBJECTS: usize = 4096;
+/// Guests may wait for the repair of these.
+const MOST_ASKED_FOR: usize = 64;
 
 #[derive(Default)]
 pub struct Damage {
     /// To be repaired.
     suspects: BTreeMap<ObjectKey, BlockSet>,
+    /// Some of those, whose damage another copy's pull has met.
+    asked_for: BTreeSet<ObjectKey>,
     /// No drive that answered had these when last asked.
     lost: BTreeMap<ObjectKey, BlockSet>,
     /// Those of them that some drive failed to read then, by that drive.
@@ -202,7 +206,17 @@ impl Damage {
     /// For damage met while answering another copy, which must not start them asking each other
     /// for ever.
     pub fn suspect_unless_lost(&mut self, object: ObjectKey, blocks: BlockSet) {
-        self.suspect(object, blocks.without(self.beyond_repair(object)));
+        let blocks = blocks.without(self.beyond_repair(object));
+        self.suspect(object, blocks);
+        if !blocks.is_empty() && self.asked_for.len() < MOST_ASKED_FOR {
+            self.asked_for.insert(object);
+        }
+    }
+
+    /// Damage that another copy has met here, and that no repair has dealt with since.
+    pub fn take_asked_for(&mut self) -> Option<(ObjectKey, BlockSet)> {
+        let mut objects = std::iter::from_fn(|| self.asked_for.pop_first());
+        objects.find_map(|object| Some((object, *self.suspects.get(&object)?)))
     }
 
     /// For a guest's read, which waits for the repair and so bounds itself.
@@ -210,7 +224,7 @@ impl Damage {
         add(&mut self.suspects, object, blocks);
     }
 
-    /// A new epoch may count a copy that has what the others lost.
+    /// A new epoch, or a change, may count a copy that has what the others lost.
     pub fn try_again(&mut self) {
         for (&object, &blocks) in &self.lost {
             add(&mut self.suspects, object, blocks);
@@ -227,6 +241,12 @@ impl Damage {
 
     pub fn is_repairing(&self, object: ObjectKey) -> bool {
         self.suspects.contains_key(&object)
+    }
+
+    /// An object can stay under repair for ever, if its other blocks are suspected anew during each attempt.
+    pub fn is_repairing_any(&self, objects: &[ObjectKey], blocks: BlockSet) -> bool {
+        let mut suspects = objects.iter().filter_map(|object| self.suspects.get(object));
+        suspects.any(|it| !it.intersection(blocks).is_empty())
     }
 
     /// The blocks that no drive had when last asked, as far as there is room to remember.
@@ -250,6 +270,7 @@ impl Damage {
             self.unasked.clear();
         }
         remove(&mut self.suspects, object, tried);
+        self.asked_for.remove(&object);
         self.overwritten(object, tried);
         let failed = failed_reads.iter().map(|&(drive, blocks)| (drive, blocks.intersection(lost)));
         let failed = failed.filter(|(_, blocks)| !blocks.is_empty());

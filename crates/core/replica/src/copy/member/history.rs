@@ -98,7 +98,9 @@ impl History {
         if let Some(delta) = &mut self.delta {
             let intact = delta.intact_through.unwrap_or(head);
             let kept = own.shared_with(target, intact);
-            if kept < intact {
+            // It is about to skip operations of its delta's own epoch, so its head no longer speaks for that.
+            let skips = follow.after > 0 && delta.epoch == target.last().epoch;
+            if kept < intact || skips {
                 delta.intact_through = Some(kept);
                 cx.submit(metadata::set_delta(cx.release(), self.delta), None)?;
             }

@@ -250,7 +250,7 @@ impl Need {
 /// The last operation that is in this copy's store.
 pub fn applied(cx: &Context, sequencer: &Sequencer) -> u64 {
     let head = cx.local.store.head(cx.group());
-    if head.epoch == sequencer.epoch() { head.sequence } else { 0 }
+    if head.epoch == sequencer.epoch() { head.number() } else { 0 }
 }
 
 /// The highest layer, from the object's own down, that has anything at its place, or will once

@@ -307,7 +307,7 @@ impl Reads {
             let unreadable =
                 objects.iter().fold(unreadable, |all, &it| all.union(damage.unreadable(it)));
             read.met_a_failed_read = !lost.intersection(unreadable).is_empty();
-            if !objects.iter().any(|&it| damage.is_repairing(it)) {
+            if !damage.is_repairing_any(&objects, lost) {
                 read.tried = read.tried.union(self.take_abandoned(cx.now(), read.read.extent));
             }
             let hopeful =
@@ -431,7 +431,7 @@ impl Reads {
         for damaged in std::mem::take(&mut self.for_repair) {
             if damaged.lost().is_empty() {
                 self.deliver(cx, judges, &damaged.read, damaged.blocks, damage);
-            } else if damaged.objects.iter().any(|&object| damage.is_repairing(object)) {
+            } else if damage.is_repairing_any(&damaged.objects, damaged.lost()) {
                 self.for_repair.push(damaged);
             } else if self.window(judges.streams, &damaged.read).is_none() {
                 self.abandon(cx, &damaged.read);

@@ -1,7 +1,8 @@
 //! The parts of a primary whose epoch serves, and the way of each request to its part.
 
-use holdfast_map::LaneId;
-use holdfast_wire::peer::Room;
+use holdfast_block::DriveId;
+use holdfast_map::{GroupRecord, LaneId, Route};
+use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
 
 use super::cataloguer::Cataloguer;
@@ -11,9 +12,8 @@ use super::lease::Lease;
 use super::reads::{self, GuestRead, Judges, Reads, Right};
 use super::roster::Roster;
 use super::streams::Streams;
-use crate::commit::Checks;
-use crate::commit::Sequencer;
-use crate::context::Context;
+use crate::commit::{Checks, Readiness, Sequencer};
+use crate::context::{Context, Rare};
 use crate::copy::member::Damage;
 
 pub struct Serving {
@@ -96,8 +96,13 @@ impl Serving {
     }
 
     pub fn advance(&mut self, cx: &mut Context, damage: &Damage) {
+        if self.is_ahead_of_its_route(cx) {
+            return;
+        }
         let Self { sequencer, lease, streams, fences, reads, layer_tasks, cataloguer, .. } = self;
+        let was_changing = sequencer.is_changing();
         streams.advance(cx, sequencer, fences);
+        cx.shared.post.has_news |= was_changing && !sequencer.is_changing();
         self.checks.advance(cx, sequencer);
         cataloguer.advance(cx, sequencer, damage);
         if layer_tasks.is_waiting() {
@@ -112,7 +117,51 @@ impl Serving {
         }
     }
 
+    /// The epoch goes on under a record that follows `earlier`.
+    pub fn reconsider(&mut self, cx: &mut Context, earlier: &GroupRecord) {
+        self.roster.reconsider(cx, &mut self.sequencer, earlier);
+        let record = &cx.route.record;
+        // It may have taken a loss for final. Managers repeat its task.
+        if !record.may_merge() || (record.may_have_old_copies() && !earlier.may_have_old_copies()) {
+            self.layer_tasks.layer_merge = None;
+        }
+        if record.config != earlier.config {
+            self.streams.tell_lanes_the_route(cx);
+        }
+    }
+
+    /// Numbers the change to a planned route, if every drive is ready for it.
+    pub fn change_to(&mut self, cx: &mut Context, next: &Route) -> Readiness {
+        let (record, sequencer) = (&next.record, &mut self.sequencer);
+        let newcomers = Vec::from_iter(record.awaited().filter(|&it| !cx.route.record.awaits(it)));
+        let is_fit = |&drive: &DriveId| {
+            sequencer.follower(drive).is_some_and(|(it, _)| match record.counts(drive) {
+                true => it.standing().ready,
+                false => it.has_answered() && !it.standing().owes_delta && !it.standing().ready,
+            })
+        };
+        if !newcomers.iter().all(is_fit) {
+            return Readiness::Never;
+        }
+        let readiness = sequencer.prepare_change(cx, &newcomers);
+        if readiness == Readiness::Now {
+            cx.count(Rare::ChangedInEpoch);
+            let change = Operation::Change(Box::new(next.clone()));
+            sequencer.append_change(cx, change, |drive| record.awaits(drive));
+        }
+        readiness
+    }
+
+    /// Whether it has numbered a change that its own copy has yet to take. It numbers nothing more until then,
+    /// since the route says what may be.
+    pub fn is_ahead_of_its_route(&self, cx: &Context) -> bool {
+        self.sequencer.config() > cx.route.record.config
+    }
+
     pub fn tick(&mut self, cx: &mut Context) -> bool {
+        if self.is_ahead_of_its_route(cx) {
+            return true;
+        }
         let reading_since = self.reads.in_store_since();
         let is_overdue =
             |since| cx.now() - since > (cx.drive_silence(cx.me()) / 4).min(cx.timing().retry());

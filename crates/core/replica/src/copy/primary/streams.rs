@@ -81,6 +81,10 @@ impl Stream {
     pub fn close(&mut self, cx: &mut Context, closure: Closure) {
         if std::mem::replace(&mut self.state, State::Closed) != State::Closed {
             (self.queue, self.copy_ups) = Default::default();
+            // Its gateway may not hear this, and must not go on flushing by other groups' word.
+            if matches!(closure, Closure::Fenced | Closure::Deleted) {
+                cx.shared.word.end_stint();
+            }
             self.reply(cx, Reply::Closed(closure));
         }
     }

@@ -57,7 +57,7 @@ fn a_receipt_for_writes_that_are_gone_stops_every_volume_in_every_later_epoch() 
     let lineage = Lineage::default().extended_to(EARLIER.at(5));
     let activated = Activated { epoch: EPOCH, lineage, followers: Vec::new() };
     let sequencer = Sequencer::new(it.shared.now, activated);
-    primary.serve(&mut it.cx(), sequencer);
+    primary.serve(&mut it.cx(), sequencer, Vec::new());
     primary.advance(&mut it.cx(), &Damage::default());
     let closed = it.shared.post.outgoing.iter().filter(
         |it| matches!(&it.message, Message::ToLane(to) if matches!(to.reply, Reply::Closed(_))),
@@ -107,7 +107,7 @@ fn showing(saved: Version, lineage: Lineage) -> (Vec<Reply>, bool) {
     let epoch = Epoch { round: u32::MAX / 2, ..EPOCH };
     let sequencer =
         Sequencer::new(it.shared.now, Activated { epoch, lineage, followers: Vec::new() });
-    primary.serve(&mut it.cx(), sequencer);
+    primary.serve(&mut it.cx(), sequencer, Vec::new());
     let is_behind = primary.proven_loss().is_some();
     primary.advance(&mut it.cx(), &Damage::default());
     let replies = it.shared.post.outgoing.iter().filter_map(|it| match &it.message {
@@ -132,7 +132,7 @@ fn a_permit_from_before_an_accepted_loss_opens_no_stream() {
         let activated =
             Activated { epoch: EPOCH, lineage: Lineage::default(), followers: Vec::new() };
         let sequencer = Sequencer::new(it.shared.now, activated);
-        primary.serve(&mut it.cx(), sequencer);
+        primary.serve(&mut it.cx(), sequencer, Vec::new());
         primary.advance(&mut it.cx(), &Damage::default());
         let reply = it.shared.post.outgoing.iter().find_map(|it| match &it.message {
             Message::ToLane(to) => Some(&to.reply),
@@ -170,7 +170,8 @@ fn an_export_from_before_an_accepted_loss_reads_nothing_and_gets_no_pass() {
         saved_fences::set(&mut it.cx(), object.volume, Some(fence), None).unwrap();
         let mut primary = Primary::start(&mut it.cx(), Epoch::ZERO);
         let sequencer = Sequencer::read_only(it.shared.now, EPOCH, Lineage::default());
-        let mut serving = primary.let_guests_in(&mut it.cx(), sequencer, Fences::default());
+        let mut serving =
+            primary.let_guests_in(&mut it.cx(), sequencer, Fences::default(), Vec::new());
         serving.lease.of_managers.confirmed = Some(it.shared.now);
         primary.read_only = Some(serving);
 

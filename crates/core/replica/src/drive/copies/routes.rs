@@ -9,7 +9,7 @@
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, Version};
-use holdfast_map::{GroupRecord, Route};
+use holdfast_map::{GroupRecord, Route, edition_of};
 use holdfast_store::{Change, Entry, Refusal};
 
 use super::{Copies, Held};
@@ -29,7 +29,9 @@ pub enum Learned {
 impl Copies {
     /// Makes up for any earlier refusal to save one.
     pub fn save_routes(&mut self) -> Result<(), Refusal> {
-        let mut routes = self.copies.values().map(|held| &held.copy.0);
+        let held = self.copies.values().map(|held| &*held.copy);
+        let mut routes =
+            held.map(|(route, roles)| roles.plan.as_ref().map_or(route, |it| &it.route));
         routes.try_for_each(|route| saved_routes::save(&mut self.local.store, route))
     }
 
@@ -83,7 +85,7 @@ impl Copies {
         let store = &self.local.store;
         let HardState { activated, settled, settled_under, .. } = HardState::load(store, group);
         let head = store.head(group);
-        let been_in = activated.max(head.epoch).config;
+        let been_in = activated.config.max(head.config());
         if record.config < been_in {
             if is_current && self.gone_backwards.insert(group, route.freshness()).is_none() {
                 tracing::error!(%group, record.config, been_in, "refusing a map that went backwards");
@@ -142,7 +144,7 @@ impl Copies {
     /// be higher by now. The copy keeps its route and its writes, for the next rebuild to judge.
     fn has_written_apart_from(&self, record: &GroupRecord) -> bool {
         let store = &self.local.store;
-        let config = store.head(record.id).epoch.config;
+        let config = store.head(record.id).config();
         let is_apart = |own: &Route| {
             own.record.has_parted_from(record)
                 && record.terms_in(config).any(|term| !own.record.has_term(term, config))
@@ -155,6 +157,36 @@ impl Copies {
     }
 
     fn adopt(&mut self, shared: &mut Shared, route: &Route) {
+        if !self.put_off(shared, route) {
+            self.adopt_at_once(shared, route);
+        }
+    }
+
+    pub(super) fn adopt_at_once(&mut self, shared: &mut Shared, route: &Route) {
+        let is_hung = self.is_hung;
+        self.replace_route(shared, route, |roles, cx, earlier| {
+            if let Some(plan) = roles.plan.take() {
+                plan.early.refuse_all(cx);
+            }
+            match earlier.filter(|it| it.config == route.record.config) {
+                _ if is_hung => {}
+                None => {
+                    roles.leave_role(cx);
+                    roles.take_role(cx);
+                }
+                Some(earlier) if earlier.advice != route.record.advice => roles.go_on(cx, earlier),
+                Some(_) => {}
+            }
+        });
+    }
+
+    /// `follow_up` tells the roles, and is given the record that they had.
+    pub(super) fn replace_route(
+        &mut self,
+        shared: &mut Shared,
+        route: &Route,
+        follow_up: impl FnOnce(&mut Roles, &mut Context, Option<&GroupRecord>),
+    ) {
         let (group, me) = (route.record.id, self.local.id);
         let old = self.take(group);
         let is_newer = old.as_ref().is_none_or(|(old, _)| old.freshness() < route.freshness());
@@ -171,13 +203,9 @@ impl Copies {
             shared.links.watch_also(shared.now, shard, peer);
         }
         let cx = &mut Context { shared, local: &mut self.local, route };
-        let is_new_config =
-            old.as_ref().is_none_or(|(old, _)| old.record.config != route.record.config);
-        let mut roles = old.map_or_else(|| Roles::new(cx), |(_, roles)| roles);
-        if is_new_config && !self.is_hung {
-            roles.leave_role(cx);
-            roles.take_role(cx);
-        }
+        let (earlier, roles) = old.map(|(route, roles)| (route.record, roles)).unzip();
+        let mut roles = roles.unwrap_or_else(|| Roles::new(cx));
+        follow_up(&mut roles, cx, earlier.as_ref());
         self.copies.insert(group, Held::new(route.clone(), roles));
         self.note_change(shared, group);
     }
@@ -232,12 +260,12 @@ impl Copies {
         Learned::Nothing
     }
 
-    /// A manager has found that the group can spare the copy, in this config.
-    pub fn release(&mut self, shared: &mut Shared, group: GroupId, config: u32) -> Learned {
+    /// A manager has found that the group can spare the copy, in this edition of the record.
+    pub fn release(&mut self, shared: &mut Shared, group: GroupId, edition: u32) -> Learned {
         match self.let_go.get(&group) {
-            Some(&(known, _)) if known <= config => self.erase(shared, group),
+            Some(&known) if edition_of(known) <= edition => self.erase(shared, group),
             _ => {
-                self.with(shared, group, |roles, cx| roles.release(cx, config));
+                self.with(shared, group, |roles, cx| roles.release(cx, edition));
                 Learned::Nothing
             }
         }
@@ -276,7 +304,7 @@ fn is_dropped(drive: DriveId, old: &GroupRecord, new: &GroupRecord) -> bool {
     let was_stuck = new.on_probation == Some(drive)
         && new.witnesses.len() < new.witnesses_wanted(new.counted())
         && new.pure_standbys().next().is_some();
-    let is_excused = new.excused.contains(&drive) && !was_stuck;
+    let is_excused = (new.excused.contains(&drive) && !was_stuck) || new.has_moved_from(drive);
     old.awaits(drive) && !new.awaits(drive) && !is_excused && !is_relieved
 }
 

@@ -129,9 +129,11 @@ impl Rig {
     pub fn formatted(seed: u64, blocks: u64, tuning: Tuning) -> Self {
         let mut rig = Self::on(Image::blank(blocks), seed);
         let format = Format::with_tuning(blocks, identity(seed), tuning).unwrap();
+        let is_declared_at_once = has_shadows(seed) && seed % 5 == 4;
+        let format = if is_declared_at_once { format.tearing_cleanly() } else { format };
         blocking::run(&mut rig.drive, &mut rig.now, format).unwrap();
         rig.open(false).unwrap();
-        if has_shadows(seed) {
+        if has_shadows(seed) && !is_declared_at_once {
             rig.store().raise_release(holdfast_format::Release::FOUR);
             rig.store().request_checkpoint();
             rig.settle();

@@ -5,7 +5,6 @@ import { draw } from "./chart.js";
 import { brief, byId, count, element, plural, prose, size, span, wait } from "./text.js";
 
 const MANY_DRIVES = 200;
-const COPIES = 3;
 
 const say = (id, text) => (byId(id).textContent = text);
 const isReady = (peer) => peer.condition === "ready";
@@ -56,9 +55,11 @@ function showCapacity(status, up) {
   const share = capacity ? used / capacity : 0;
   say("used", `${count(share * 100)}%`);
   byId("used-bar").value = share;
+  const pools = status.pools.some((pool) => pool.name !== "default") ? status.pools.filter((pool) => pool.drives > 0) : [];
   const rows = [
     ["Used, all copies", `${size(used)} of ${size(capacity)}`],
-    ["Room for guests' data", size((capacity - used) / COPIES)],
+    ["Room for guests' data", size(status.room_bytes)],
+    ...pools.map((pool) => [`Room in ${pool.name} (${pool.tier})`, size(pool.room_bytes)]),
     ["Size of all volumes", size(status.provisioned_bytes)],
     ["Fullest drive", `${count(100 * Math.max(0, ...up.map(fullness)))}%`],
   ];
@@ -74,6 +75,7 @@ function driveMark(drive) {
   const mark = element("i", `drive ${look}`);
   mark.style.setProperty("--fill", `${100 * fullness(drive)}%`);
   mark.title = `${drive.server}:${drive.slot} is ${condition}\n` +
+    (drive.pool && drive.pool !== "default" ? `in the pool ${drive.pool}\n` : "") +
     `${size(drive.used_bytes)} of ${size(drive.capacity_bytes)}, in ${plural(drive.groups, "group")}`;
   return mark;
 }

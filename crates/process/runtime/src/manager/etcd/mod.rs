@@ -275,8 +275,8 @@ pub fn connect_options(access: &EtcdAccess) -> Result<ConnectOptions, StartError
 }
 
 /// Each swap is a transaction of its own inside the batch, so that one conflict sinks no other. A guard costs
-/// etcd a read, so those that all the swaps share are checked only once.
-fn transaction(requires: Vec<(String, Revision)>, swaps: Vec<Swap>) -> Txn {
+/// etcd a read, so those that swaps share are checked only once.
+fn transaction(requires: Vec<(String, Revision)>, mut swaps: Vec<Swap>) -> Txn {
     let since = |(key, at)| Compare::mod_revision(key, CompareOp::Greater, at as i64 - 1);
     let exactly = |(key, at)| Compare::mod_revision(key, CompareOp::Equal, at as i64);
     let requires = Vec::from_iter(requires.into_iter().map(since));
@@ -286,13 +286,26 @@ fn transaction(requires: Vec<(String, Revision)>, swaps: Vec<Swap>) -> Txn {
     };
     let mut shared = last.guards.clone();
     shared.retain(|guard| swaps.iter().all(|swap| swap.guards.contains(guard)));
-    let nested = Vec::from_iter(swaps.into_iter().map(|swap| {
-        let guards = swap.guards.into_iter().filter(|it| !shared.contains(it)).map(exactly);
-        let writes = swap.writes.into_iter().map(|change| match change.value {
-            Some(value) => TxnOp::put(change.key, value, None),
-            None => TxnOp::delete(change.key, None),
-        });
-        TxnOp::txn(Txn::new().when(Vec::from_iter(guards)).and_then(Vec::from_iter(writes)))
+    swaps.iter_mut().for_each(|swap| swap.guards.retain(|it| !shared.contains(it)));
+    let nest = |guards: &[(String, Revision)], operations: Vec<TxnOp>| {
+        let guards = Vec::from_iter(guards.iter().cloned().map(exactly));
+        TxnOp::txn(Txn::new().when(guards).and_then(operations))
+    };
+    let operation = |change: Change| match change.value {
+        Some(value) => TxnOp::put(change.key, value, None),
+        None => TxnOp::delete(change.key, None),
+    };
+    let writes = |swap: &mut Swap| Vec::from_iter(swap.writes.drain(..).map(operation));
+    // A drive's proposals come together, and each has that drive's start as its second guard.
+    let is_plain = |it: &Swap| (it.guards.len(), it.writes.len()) == (2, 1);
+    let are_alike = |a: &Swap, b: &Swap| is_plain(a) && is_plain(b) && a.guards[1] == b.guards[1];
+    let nested = Vec::from_iter(swaps.chunk_by_mut(are_alike).map(|alike| {
+        let common = usize::from(alike.len() > 1);
+        let mut each = Vec::from_iter(alike.iter_mut().map(|swap| {
+            let writes = writes(swap);
+            nest(&swap.guards[..swap.guards.len() - common], writes)
+        }));
+        if common == 0 { each.remove(0) } else { nest(&alike[0].guards[1..], each) }
     }));
     let all = Vec::from_iter(requires.iter().cloned().chain(shared.into_iter().map(exactly)));
     Txn::new().when(all).and_then(nested).or_else([TxnOp::txn(Txn::new().when(requires))])

@@ -78,7 +78,7 @@ fn a_conflict_on_a_shared_guard_is_told_from_a_diverged_etcd() {
             (&[("last", at + 1)], false),
             (&[("last", at), ("absent", 1)], false),
         ];
-        let (holds, fails) = (("last", at), ("last", 0));
+        let (holds, fails, free) = (("last", at), ("last", 0), ("absent", 0));
         let batches = [
             (vec![], ""),
             (vec![put("a", &[holds])], "a"),
@@ -87,6 +87,14 @@ fn a_conflict_on_a_shared_guard_is_told_from_a_diverged_etcd() {
             (vec![put("a", &[holds, fails]), put("b", &[fails])], ""),
             (vec![put("a", &[holds, fails]), put("b", &[holds])], "b"),
             (vec![put("a", &[holds]), put("b", &[holds, fails])], "a"),
+            (vec![put("a", &[free, holds]), put("b", &[fails, holds]), put("c", &[])], "ac"),
+            (vec![put("a", &[free, fails]), put("b", &[holds, fails]), put("c", &[])], "c"),
+            (
+                Vec::from_iter(
+                    (0..119).map(|it| put(&it.to_string(), &[fails, holds])).chain([put("c", &[])]),
+                ),
+                "c",
+            ),
         ];
         for (requires, has_them) in requirements {
             for (swaps, written) in &batches {

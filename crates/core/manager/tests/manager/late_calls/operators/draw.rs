@@ -70,6 +70,8 @@ pub fn kind_of(request: &Request) -> Option<u64> {
         | ShowMapRebuild
         | ShowUpgrade
         | FindToRemove { .. } => return None,
+        // They are about no volume.
+        Pool(_) => return None,
         // These are about drives and the map, and the servers here only pretend.
         RebuildMap(_)
         | ConfirmMap
@@ -102,6 +104,7 @@ pub fn draw(dice: &mut Dice, volumes: &[VolumeInfo]) -> Option<Request> {
             0 => {
                 let quota = Quota { size_bytes: None, volumes: most, snapshots: most };
                 Request::Project(ProjectRequest::Create(NewProject {
+                    tier_quotas: Default::default(),
                     name,
                     quota,
                     trash_seconds: None,
@@ -113,7 +116,7 @@ pub fn draw(dice: &mut Dice, volumes: &[VolumeInfo]) -> Option<Request> {
                     NewQuota { size_bytes: None, volumes: Some(most), snapshots: Some(most) };
                 Request::Project(ProjectRequest::Set {
                     name,
-                    settings: ProjectSettings { quota, trash_seconds: None },
+                    settings: ProjectSettings { quota, ..Default::default() },
                 })
             }
             2 => Request::Project(ProjectRequest::Delete { name }),

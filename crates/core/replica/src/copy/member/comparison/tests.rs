@@ -43,7 +43,11 @@ impl Rig {
     }
 
     fn is_finished_at(&mut self, held: u64) -> bool {
-        self.comparison.advance(&mut self.it.cx(), Position { epoch: EPOCH, held }, &mut self.found)
+        self.comparison.advance(
+            &mut self.it.cx(),
+            Position { epoch: EPOCH, held, changes: 0 },
+            &mut self.found,
+        )
     }
 
     fn disputed(&self) -> Vec<u64> {

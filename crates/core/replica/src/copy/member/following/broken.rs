@@ -11,6 +11,10 @@ pub enum Broken {
     Overdrawn,
     NoRoomToWitness,
     WriteBeforeDelta,
+    /// It has not taken up the route of a change, or is not ready for its part in it.
+    UnfitForChange,
+    /// It has saved the change that drops it, and has said so.
+    Dropped,
     /// The source lacks a write that this copy knows to be saved.
     HoldsLostWrite,
     Store(Refusal),

@@ -8,8 +8,10 @@ use holdfast_store::{Change, Refusal, Ticket, Unsettled};
 use holdfast_wire::peer::{AppendHeader, Operation};
 
 use super::catch_up::CatchUp;
+use super::change::Part;
 use super::repairs::Repairs;
 use super::{Broken, Following};
+use crate::commit::Position;
 use crate::context::Context;
 use crate::copy::doubt::Doubt;
 use crate::copy::member::damage::Damage;
@@ -42,14 +44,15 @@ impl Following {
         history: &mut History,
         damage: &mut Damage,
     ) -> Result<(), Broken> {
-        if self.catch_up.delta.is_owed() {
+        if self.catch_up.delta.is_owed() && self.part != Part::Trailing {
             return Err(Broken::WriteBeforeDelta);
         }
         self.applier.expect(cx, header)?;
         self.settle(cx, header, history)?;
         history.note_pruning(cx, &operation, header.settled)?;
         if let Operation::Prune { object } = operation {
-            history.prunes.note(self.applier.position().epoch.at(header.sequence), object);
+            let next = Position { held: header.sequence, ..self.applier.position() };
+            history.prunes.note(next.version(), object);
         }
         let (blocks, watchers) = (operation.data_blocks(), (&mut self.catch_up, &mut self.repairs));
         self.applier.apply(cx, (header.sequence, report_held), blocks, |cx, version, terms| {
@@ -114,7 +117,7 @@ fn change_for(operation: Operation, version: Version) -> Change {
             Change::Restore { object, blocks: blocks.into_iter().map(block).collect() }
         }
         Operation::Prune { object } => Change::Erase { object },
-        Operation::Nothing | Operation::Fence { .. } => metadata::nothing(),
+        Operation::Nothing | Operation::Fence { .. } | Operation::Change(_) => metadata::nothing(),
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Epoch, Version, VolumeId};
+use holdfast_block::{Version, VolumeId};
 use holdfast_map::COPIES;
 use holdfast_store::{Refusal, Ticket};
 use holdfast_wire::peer::{Fence, Follow, Gap, Holder, Lineage, Pulled, ReplicaInfo};
@@ -38,8 +38,8 @@ pub struct CatchUp {
     source_shared_by_three: Version,
     /// The furthest that any source had got when it answered.
     source_head: Version,
-    /// How many operations it had applied when the present sync had nothing left to pull or to wait for.
-    pulled_at: Option<u64>,
+    /// Where it was when the present sync had nothing left to pull or to wait for.
+    pulled_at: Option<Position>,
     /// What `source_head` was when the last pull began to accuse its source.
     accused_at: Version,
 }
@@ -56,7 +56,7 @@ pub(super) enum Stage {
 impl CatchUp {
     pub fn start(
         cx: &mut Context,
-        epoch: Epoch,
+        joined: Position,
         follow: &Follow,
         history: &History,
         own: &ReplicaInfo,
@@ -69,7 +69,7 @@ impl CatchUp {
             syncs.extend(later.iter().rev().filter_map(|&it| Sync::judge_writes(cx, it)));
             syncs.extend(follow.roll_forward.iter().map(|&it| Sync::roll_forward(cx, it)));
         } else {
-            (delta, syncs) = DeltaStage::start(cx, epoch, follow, own);
+            (delta, syncs) = DeltaStage::start(cx, joined.epoch, follow, own);
             if let Some(after) = follow.tail_after.filter(|_| follow.source != cx.me()) {
                 syncs.insert(0, Sync::tail(cx, follow.source, after));
             }
@@ -93,7 +93,7 @@ impl CatchUp {
             delta,
             gap_filled_at: undo::gap_filled_at(history, &follow.roll_forward),
             lineage: follow.lineage.clone(),
-            joined: epoch.at(follow.after),
+            joined: joined.version(),
             source_pruned_through: follow.pruned_through,
             source_shared_by_three: follow.shared_by_three,
             source_head: Version::ZERO,
@@ -195,15 +195,14 @@ impl CatchUp {
                 self.stage = Stage::Syncing(next.into());
                 continue;
             }
-            let goal = sync.goal;
-            let pulled_at = *self.pulled_at.get_or_insert(position.held);
-            let last = position.epoch.at(pulled_at);
-            let last = if pulled_at == 0 { self.lineage.last() } else { last };
+            let (goal, is_background) = (sync.goal, sync.is_background());
+            let pulled_at = *self.pulled_at.get_or_insert(position);
+            let last = self.head_at(pulled_at);
             // If one of its writes up to there were cut off, this drive would lack the block beneath.
             // They are settled once the group serves, for which it needs no sync in the background.
             // A recruit that waits here is made a witness.
             let is_recruit = matches!(goal, Goal::Sync { .. }) && !cx.route.record.open_vote;
-            if (sync.is_background() || is_recruit)
+            if (is_background || is_recruit)
                 && settled < last
                 && cx.local.store.has_tail(cx.group())
                 && undo::has_gap(cx, history)
@@ -242,19 +241,24 @@ impl CatchUp {
             Goal::Sync { .. } | Goal::Repair | Goal::Check => true,
         };
         if claims_more_of_the_past {
-            let pulled_at = position.epoch.at(pulled_at.expect("the sync has pulled all"));
+            let pulled_at = pulled_at.expect("the sync has pulled all").version();
             let through = self.gap_filled_at.unwrap_or(pulled_at);
             undo::fill_gap(cx, history, through)?;
         }
         if next.is_some() || cx.is_standby() {
+            let head = self.head_at(position);
             self.stage = next.map_or(Stage::Witnessing, |next| Stage::Syncing(next.into()));
-            return self.delta.finish(cx, goal, &self.lineage, history);
+            return self.delta.finish(cx, goal, (&self.lineage, head), history);
         }
         let ticket = self.seal(cx, (position, settled), history)?;
         (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
         damage.retain_volumes(|volume| !saved_fences::is_deleted(cx, volume));
         damage.try_again();
         Ok(())
+    }
+
+    pub fn head_at(&self, position: Position) -> Version {
+        if position.held == 0 { self.lineage.last() } else { position.version() }
     }
 
     /// Records that the copy is whole.
@@ -264,7 +268,7 @@ impl CatchUp {
         (position, settled): (Position, Version),
         history: &mut History,
     ) -> Result<Ticket, Refusal> {
-        let Position { epoch, held } = position;
+        let epoch = position.epoch;
         assert!(matches!(self.stage, Stage::Syncing(_)), "a sync ends only once");
         assert!(epoch >= history.hard_state.activated, "a copy never returns to an older epoch");
         assert!(!cx.is_standby(), "a standby is never whole");
@@ -283,7 +287,7 @@ impl CatchUp {
                 HardState { activated: epoch, outdated: false, ..history.hard_state };
             history.unbroken = true;
         }
-        let head = if held == 0 { self.lineage.last() } else { epoch.at(held) };
+        let head = self.head_at(position);
         metadata::save_lineage(cx, &self.lineage)?;
         let ticket = cx.submit(history.hard_state.as_change(cx.release()), Some(head))?;
         match history.delta.take_if(|_| history.hard_state.activated == epoch) {

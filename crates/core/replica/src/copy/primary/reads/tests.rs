@@ -144,3 +144,19 @@ fn a_repeated_read_does_not_begin_again_the_repair_that_it_waited_for() {
         assert_eq!(rig.damage.is_repairing(TOP), !is_answered);
     }
 }
+
+#[test]
+fn a_read_does_not_wait_for_the_repair_of_its_objects_other_blocks() {
+    let lost = Block { version: EPOCH.at(3), content: Content::Lost };
+    let (own, other) = (BlockSet::range(0..1), BlockSet::range(1..2));
+    let mut rig = Rig::reading();
+    rig.store_finds(lost.clone());
+    rig.damage.suspect(TOP, other);
+    rig.with(|reads, cx, judges, damage| reads.advance(cx, judges, damage));
+    assert!(rig.reads.in_store.is_empty(), "it did not wait for its own block");
+
+    rig.damage.conclude(TOP, own, own, &[], &[]);
+    rig.with(|reads, cx, judges, damage| reads.advance(cx, judges, damage));
+    rig.store_finds(lost.clone());
+    assert_eq!(rig.answer(), Some(Ok(vec![lost])));
+}

@@ -3,9 +3,11 @@
 //! Invariant: each volume has one stream, which opens only once its claim is durably fenced in. A stream
 //! that has ended is remembered until the epoch or its volume does, so a delayed message cannot bring it back.
 
+use std::collections::BTreeMap;
+
 use holdfast_block::VolumeId;
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
-use holdfast_wire::peer::Holder;
+use holdfast_wire::peer::{HandedStream, Holder};
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToPrimary};
 
 use super::{State, Stream, Streams};
@@ -74,6 +76,9 @@ impl Stream {
                     self.state = State::Open;
                     self.reply(cx, opened(sequencer));
                     self.renew_old_receipt(cx, sequencer);
+                    if sequencer.config() > sequencer.epoch().config {
+                        self.reply(cx, Reply::Located(Box::new(cx.route.clone())));
+                    }
                 }
             }
             // Only the generation that yielded is known to have stopped reading. A manager's
@@ -149,6 +154,42 @@ impl Streams {
             _ => return self.replace(cx, sequencer, opening),
         };
         cx.reply(lane, id, Reply::Closed(refusal));
+    }
+
+    /// Ends so many of the open streams without a word, for the next primary to go on with.
+    pub fn give_up(&mut self, most: usize) -> Vec<HandedStream> {
+        let open = self.streams.values_mut().filter(|it| it.state == State::Open);
+        let give_up = |stream: &mut Box<Stream>| {
+            stream.state = State::Closed;
+            let (lane, id) = (stream.reporter.lane(), stream.reporter.id());
+            HandedStream {
+                lane,
+                id,
+                scope: std::mem::take(&mut stream.scope),
+                stripe: stream.stripe,
+            }
+        };
+        open.take(most).map(give_up).collect()
+    }
+
+    /// The last primary has judged its permit and its receipt. Its claim is judged again.
+    pub fn inherit(&mut self, cx: &mut Context, sequencer: &Sequencer, stream: HandedStream) {
+        let HandedStream { lane, id, scope, stripe } = stream;
+        let (saved, handed_over, permitted_at) = (SavedReceipt::NONE, false, u64::MAX);
+        self.replace(
+            cx,
+            sequencer,
+            Opening { lane, id, saved, handed_over, scope, stripe, permitted_at },
+        );
+    }
+
+    /// A lane learns of new members from a new epoch, unless it is told. It must know them if the primary fails.
+    pub fn tell_lanes_the_route(&self, cx: &mut Context) {
+        let open = self.streams.values().filter(|it| it.state == State::Open);
+        for (lane, id) in BTreeMap::from_iter(open.map(|it| (it.reporter.lane(), it.reporter.id())))
+        {
+            cx.reply(lane, id, Reply::Located(Box::new(cx.route.clone())));
+        }
     }
 
     fn judge_claim_of_loss(&mut self, cx: &mut Context, opening: &Opening) -> Closure {

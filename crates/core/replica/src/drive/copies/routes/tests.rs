@@ -186,3 +186,23 @@ fn a_returning_drive_notices_an_image_that_is_under_a_second_old() {
         "a copy with a saved write that the group lacks is overwritten"
     );
 }
+
+/// It was taken off, put back to be asked for a block, and taken off again while the first release was on its way.
+#[test]
+fn a_release_holds_only_for_the_advice_that_it_was_given_under() {
+    let (mut copies, mut shared, mut route) = returning_with(7);
+    let (group, own) = (route.record.id, route.record.members[0]);
+    let mut advise = |copies: &mut Copies, is_listed: bool| {
+        let record = &mut route.record;
+        record.members.retain(|it| it.drive != A);
+        record.members.extend(is_listed.then_some(own));
+        *record.advice += 1;
+        route.sites_revision = record.sites_revision(0);
+        copies.learn(&mut shared, &route, true);
+        route.record.edition()
+    };
+    let [first, listed, last] = [false, true, false].map(|it| advise(&mut copies, it));
+    assert_eq!(saved_routes::load(&copies.local.store, group).unwrap().record.edition(), listed);
+    assert!(matches!(copies.release(&mut shared, group, first), Learned::Nothing));
+    assert!(matches!(copies.release(&mut shared, group, last), Learned::Erased));
+}

@@ -23,4 +23,14 @@ Seed 1373 of `disaster` at 529e93bd still left a read unanswered. We first took 
 
 The tests are `a_read_does_not_wait_for_the_repair_of_its_objects_other_blocks`, with the planted bug `read-waits-for-other-blocks`, and `a_pull_that_is_repeated_while_its_blocks_are_being_read_is_read_once`.
 
-**What is left.** That seed's reads are now answered, but it fails a later check. Each attempt at a repair takes the bad drive half a second, and the simulator's scrubs follow each other without a pause. So the group always has a repair under way, and keeps a former witness's one block, which is the safe side.
+## A former witness kept its delta
+
+That seed then failed a later check, "a surplus copy is never erased". So did seed 62 on a later build, where the first no longer showed it. Nothing was lost.
+
+**The cause.** When a drive that had been silent answers, a copy asks again for all its lost blocks, and needs every drive until it has. One flag said so, and only having no suspect at all cleared it.
+Each attempt at a repair takes the bad drive half a second, and the simulator's scrubs follow each other without a pause. So there was always a suspect, although every drive had long since been asked for each.
+We first took that for a limit of endless scrubbing, and not for a bug.
+
+**The fix.** The copy lists the blocks that it must ask for again, and each repair strikes its own off.
+
+**The test** is `a_drive_that_has_been_asked_again_is_not_needed_although_repairs_never_end`. **The cost** is a second list, no longer than that of the suspects.

@@ -178,8 +178,5 @@ One wrong guess showed in the counts. A primary with four counted copies was at 
 - The lead of a group that has a witness moves by peering, and so does that of a primary which limps.
 - A lane whose connection to the heir died unnoticed, as after a silent cut, opens its streams again.
 - A rebuild of the map cannot see that a change was saved, since drives do not describe `settled`. So it waits for the dropped copy in the few cases in which it would for a drop that had not served.
-- A former witness can keep its delta for ever, with nothing lost: "a surplus copy is never erased", in seed 62 of `disaster`, and once in about 300 seeds of `loss`. One counted copy goes on needing every drive,
-  although its repairs end and every drive answers them. They wait long for a source whose reads fail, and the same lost blocks are suspected again meanwhile. The likely cause is that `Damage::is_asking_again` is
-  cleared only when there is no suspect at all. It should list the blocks that are to be asked for, and `conclude` should strike them off. That code is older than this work, but the failure has not been seen without it.
 - The searches of every profile ran before lanes shared word, and before a return was paced by suggestions. They should be run again, and `endurance` was not among them.
 - No commit wait has been timed on real processes.

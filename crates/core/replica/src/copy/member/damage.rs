@@ -42,8 +42,8 @@ pub struct Damage {
     forgotten: Option<Span>,
     /// The drives that did not answer when they were asked for some block that is lost.
     unasked: BTreeSet<DriveId>,
-    /// The suspects include blocks that one of those has yet to be asked for.
-    is_asking_again: bool,
+    /// The suspects that one of those has yet to be asked for, now that it answers.
+    to_ask_again: BTreeMap<ObjectKey, BlockSet>,
     saved: Option<Span>,
     /// What a repair has just been sent. It is current only until the next write, so take it at once.
     pub fetched: Option<(ObjectKey, Vec<(u16, Block)>)>,
@@ -111,7 +111,7 @@ impl Damage {
 
     /// The drives that may have a block which this copy lacks, and have yet to be asked for it.
     pub fn needs(&self, record: &GroupRecord) -> Vec<DriveId> {
-        if self.is_asking_again || self.has_new_damage() {
+        if !self.to_ask_again.is_empty() || self.has_new_damage() {
             record.drives().filter(|&drive| record.may_hold_blocks(drive)).collect()
         } else {
             self.unasked(record)
@@ -143,7 +143,7 @@ impl Damage {
     pub fn ask_again(&mut self) {
         self.try_again();
         self.search_overflow();
-        (self.unasked, self.is_asking_again) = (BTreeSet::new(), self.has_suspects());
+        (self.unasked, self.to_ask_again) = (BTreeSet::new(), self.suspects.clone());
     }
 
     fn search_overflow(&mut self) {
@@ -270,6 +270,7 @@ impl Damage {
             self.unasked.clear();
         }
         remove(&mut self.suspects, object, tried);
+        remove(&mut self.to_ask_again, object, tried);
         self.asked_for.remove(&object);
         self.overwritten(object, tried);
         let failed = failed_reads.iter().map(|&(drive, blocks)| (drive, blocks.intersection(lost)));
@@ -284,7 +285,6 @@ impl Damage {
             self.overflow = Span::around([self.overflow, Some(Span::of(object))]);
         }
         self.unasked.extend(unasked.iter().filter(|_| !lost.is_empty()));
-        self.is_asking_again &= self.has_suspects();
     }
 
     pub fn overwritten(&mut self, object: ObjectKey, blocks: BlockSet) {

@@ -43,6 +43,12 @@ One seed in 1,000 or 2,000 still breaks the hard limit of 100 ms for a killed se
 - We expected 3 to 6 to be enough, since they removed the long waits. But most late seeds missed by under 15 ms, and it was 1 and 2 that helped those.
 - Having each peer ping a server that a roll call names would start a roll call at each of them. Counting the other's wait as our own would let one call set off the next. Neither was built.
 
+## News passed for an answer
+
+Once members could change within an epoch, seed 99 stalled a guest for 1.19 s. The way from the gateways to one server was cut, and the way back was not. The balancer was moving a copy,
+so that server's primary told the lane of two new routes, unasked. The lane took each for an answer, and began to count the silence again, just as followers were about to act on it.
+A route from its own primary's server, and word of a handover, no longer count as hearing from it. Closed streams already did not.
+
 ## What is left
 
 Of the 47, 28 are killed servers with slow flushes. A commit there takes about 9 ms, and some guests rewrite one block four times in turn, which misses 30 ms with no fault at all. Only a commit of one flush can mend that.

@@ -309,13 +309,23 @@ impl Lane {
     }
 }
 
+/// Such a reply does not show that the shard hears this lane. A follower sends a route only when asked.
+fn may_be_unasked(reply: &Reply, from: ShardId) -> bool {
+    match reply {
+        Reply::Closed(_) | Reply::HandedOver { .. } => true,
+        Reply::Located(route) => {
+            route.site(route.record.primary).is_some_and(|it| it.shard.server == from.server)
+        }
+        _ => false,
+    }
+}
+
 impl Node for Lane {
     fn handle_message(&mut self, now: Time, from: Endpoint, message: Message) {
         self.set_time(now);
         match (from, message) {
             (Endpoint::Shard(shard), Message::ToLane(reply)) => {
-                // A shard closes streams unasked, so that does not show that it hears this lane.
-                if !matches!(reply.reply, Reply::Closed(_)) {
+                if !may_be_unasked(&reply.reply, shard) {
                     self.cx.routes.hear(now, shard);
                 }
                 if let Some(rivals) = reply.reply.rivals() {

@@ -67,6 +67,32 @@ fn a_closed_stream_does_not_show_that_its_server_hears_the_lane() {
     assert!(rig.complaint > Duration::from_millis(400), "{:?}", rig.complaint);
 }
 
+/// As above, while the balancer moves one of the group's copies, or its lead within the server.
+#[test]
+fn news_of_a_route_does_not_show_that_its_server_hears_the_lane() {
+    for is_handed_over in [false, true] {
+        let mut rig = Rig::new();
+        let (shard, stream) = (rig.groups[0].shard(), rig.groups[0].stream.unwrap());
+        rig.groups[0].frozen = true;
+        rig.begin(write(0, 1));
+        rig.pass(400);
+        let (from, route) = (rig.groups[0].epoch, &mut rig.groups[0].route);
+        route.record.config += 1;
+        let reply = if is_handed_over {
+            route.sites[0].shard = route.sites[1].shard;
+            route.sites[1].shard = holdfast_map::ShardId { index: 1, ..shard };
+            route.record.primary = route.sites[1].drive;
+            Reply::HandedOver { from, route: Box::new(route.clone()) }
+        } else {
+            Reply::Located(Box::new(route.clone()))
+        };
+        let news = Message::ToLane(ToLane { stream, reply });
+        rig.lane.handle_message(rig.now, Endpoint::Shard(shard), news);
+        rig.pass(300);
+        assert!(rig.complaint > Duration::from_millis(500), "{:?}", rig.complaint);
+    }
+}
+
 #[test]
 fn a_stand_in_is_asked_to_stay_until_the_usual_primary_answers() {
     let mut rig = Rig::new();

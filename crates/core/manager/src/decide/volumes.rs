@@ -65,6 +65,10 @@ impl<'a> Creation<'a> {
     ) -> Result<Option<&'a VolumeRecord>, Error> {
         check_size(new.size_bytes)?;
         check_limits(new.limits)?;
+        // If etcd has been emptied, "no such project" or "no such tier" would be a lie.
+        if self.view.map.groups.is_empty() {
+            return Err(no_groups());
+        }
         let token = Token::new(
             token,
             &(new.size_bytes, new.cache, new.limits, &new.labels, new.protected, &new.serial),

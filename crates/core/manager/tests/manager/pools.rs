@@ -340,3 +340,13 @@ fn two_kinds_of_drive_are_named_only_if_they_share_a_pool() {
     limps::run(&mut world, 15, &half_are_slow);
     assert_eq!(world.status(0).problems, []);
 }
+
+#[test]
+fn an_emptied_etcd_does_not_deny_that_a_pool_or_a_tier_exists() {
+    let mut world = world_of(&[("quick", "nvme", 3)]);
+    lose_etcd_and_managers(&mut world);
+    for place in [(Some("quick"), None), (None, Some("nvme"))] {
+        let error = create_in(&mut world, "db", place).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+    }
+}

@@ -42,6 +42,8 @@ In the runs with faults, one machine each time was put on probation. The probe a
 Release 2 does the same: with seeds 2 to 7, both builds made 14, 0, 0, 7, 13 and 0 changes. Each first change came about 90 ms into a stop of 100 ms, as the budget of 150 ms for a silent server demands.
 The test now has a table of the stops that it drew on release 2. That alone did not do: its one stop of 100 ms then made 7 changes. `short_silence` may drop a server after 75 ms, so the test demanded more than the design gives. In the first stretch that stop now lasts 70 ms. The other 539 stops, and the assertions, are the same. Seed 1 fails on both builds before any load, since the story attaches a volume before its gateway has started.
 
+A stop of 70 ms still failed by chance, because it was no silence of 70 ms. Answers then waited behind all that the stop had held up, and one server went unheard for 80 ms. The first stretch now limits the stop and its queue together to 70 ms.
+
 ## What is left
 
 - A machine on the edge can pass its probation and be convicted again. One was, a second later, which cost 730 changes. The same threshold begins a probation and prolongs it.

@@ -35,19 +35,26 @@ pub struct Connection {
 pub struct Port {
     for_each_message: Duration,
     free_at: Time,
+    /// What its last stop held up has passed by then, and the answers to that pass at once.
+    silent_until: Option<Time>,
 }
 
 impl Port {
     pub fn new(for_each_message: Duration) -> Self {
-        Self { for_each_message, free_at: Time(0) }
+        Self { for_each_message, free_at: Time(0), silent_until: None }
     }
 
-    pub fn stop(&mut self, now: Time, span: Duration) {
+    /// To its peers, the machine is silent for the stop and then for the queue that the stop has left.
+    pub fn stop(&mut self, now: Time, span: Duration, longest_silence: Option<Duration>) {
         self.free_at = self.free_at.max(now) + span;
+        self.silent_until = longest_silence.map(|it| now + it);
     }
 
     fn pass(&mut self, now: Time) -> Duration {
         self.free_at = self.free_at.max(now) + self.for_each_message;
+        if let Some(end) = self.silent_until.filter(|&end| now < end + STEP * 4) {
+            self.free_at = self.free_at.min(end).max(now);
+        }
         self.free_at - now
     }
 }

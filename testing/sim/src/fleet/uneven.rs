@@ -93,8 +93,8 @@ impl Fleet {
         story.limit_networks(40_000);
         story.world.ports[0] = Port::new(micros(111));
         let stretches = [
-            (Mood::Committing, &STOPS[..30], ALWAYS_BORNE),
-            (Mood::Peak, &STOPS[30..], Duration::MAX),
+            (Mood::Committing, &STOPS[..30], Some(ALWAYS_BORNE)),
+            (Mood::Peak, &STOPS[30..], None),
         ];
         let churns =
             stretches.map(|(mood, tenths, most)| story.pass_with_jitter(mood, tenths, most));
@@ -105,13 +105,18 @@ impl Fleet {
 
 impl Story<'_> {
     /// Ten times a second, each machine's network stops. A stop that is twice as long is half as likely.
-    fn pass_with_jitter(&mut self, mood: Mood, tenths: &[[u32; 9]], most: Duration) -> Churn {
+    fn pass_with_jitter(
+        &mut self,
+        mood: Mood,
+        tenths: &[[u32; 9]],
+        most: Option<Duration>,
+    ) -> Churn {
         let (changes, let_back) = (self.world.costs.group_changes, self.copies_let_back());
         self.set_mood(mood);
         for stops in tenths {
             let world = &mut self.world;
             for (port, divisor) in world.ports.iter_mut().zip(stops.iter().copied().cycle()) {
-                port.stop(world.now, most.min(millis(100) / divisor));
+                port.stop(world.now, millis(100) / divisor, most);
             }
             world.run_for(millis(100));
         }

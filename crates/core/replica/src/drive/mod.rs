@@ -15,6 +15,7 @@ mod enrolment;
 mod medium;
 mod open;
 mod pulse;
+mod read_gate;
 mod recover;
 mod scrub;
 mod stability;

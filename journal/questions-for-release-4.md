@@ -18,3 +18,10 @@ Only if the first answer is yes.
 1. Offered 2 million commits a second, does one pool stay whole, and carry the bare program's most?
 2. How busy are the managers, and how long do 40,000 volumes take to create, attach and open?
 3. Does the bare program carry 2 million when the same machines are laid out as pools?
+
+## On 24 machines again
+
+Holdfast's p50 was 50 ms there, against 15 on one machine with the same round trip, and the bare program's 5.5.
+
+1. Which part of a commit takes that time: the gateway's line, the write, the flush's check, or the gaps between packets?
+2. Is the network itself slower under Holdfast's load? The bare program, run lightly at the same time, shows that.

@@ -25,3 +25,11 @@ Holdfast's p50 was 50 ms there, against 15 on one machine with the same round tr
 
 1. Which part of a commit takes that time: the gateway's line, the write, the flush's check, or the gaps between packets?
 2. Is the network itself slower under Holdfast's load? The bare program, run lightly at the same time, shows that.
+
+## On 30 machines, and then on 300
+
+Two servers on a machine of six cores cannot each carry 6,667 commits a second, so the next run gives each its own. The layout is 20 pools of 15 servers, one in each rack.
+
+1. On 30 machines, do two such pools carry their full share, and with how many shards? Do the staged faults work with pools?
+2. On 300, does the bare program carry 2 million, and does Holdfast?
+3. At 70% of that, what do a limp, a rack's cut and the site's cut cost, and is every promise kept?

@@ -41,6 +41,10 @@ impl Inbox {
     pub fn receive(&mut self, socket: BorrowedFd) -> io::Result<(usize, bool)> {
         self.make_room();
         self.buffer.truncate(self.filled);
+        if self.filled == 0 {
+            // If no payload is left in it, its start is still in the cache.
+            _ = self.buffer.try_reclaim(self.buffer.capacity() + 1);
+        }
         let ((came, unused), _) =
             recv(socket, self.buffer.spare_capacity_mut(), RecvFlags::empty())?;
         let outcome = (came.len(), unused.is_empty());
@@ -58,10 +62,6 @@ impl Inbox {
                 BytesMut::with_capacity((needed + REQUEST_HEADER_BYTES).max(INBOX_BYTES));
             fresh.extend_from_slice(&self.buffer[..self.filled]);
             self.buffer = fresh;
-        } else if self.filled == 0 {
-            // If no payload is left in it, its start is still in the cache.
-            self.buffer.clear();
-            _ = self.buffer.try_reclaim(self.buffer.capacity() + 1);
         }
     }
 
@@ -182,6 +182,15 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn room_is_zeroed_once_and_not_for_each_read() {
+        let mut inbox = Inbox::default();
+        inbox.room().fill(1);
+        inbox.received(16);
+        drop(inbox.take(16));
+        assert!(inbox.room().iter().all(|&it| it == 1));
+    }
 
     #[test]
     fn an_inbox_keeps_no_part_of_a_large_messages_buffer() {

@@ -18,7 +18,7 @@ No test, seed or limit changed for this. The planted bugs, the benchmarks and th
 |---|---|---|---|
 | da0a3ec7 | Eight builds and their tests, at a load of 400 | 13 min; stopped after 20 | A program that was no longer built, a planted bug that needed release 2, and a migration that hung by [its test's fault](chance-failures.md) |
 | b5bb06cd | The same | 3 min | A planted bug did not compile. |
-| adb773aa | A fifth of the cores went to other work | 2 min; 21 min | A planted bug named the wrong test. [Slow drives passed for an overload](judging-in-an-overload.md). [A read was never answered](bug-repeated-read-repairs-for-ever.md). [A count was met only by luck](chance-failures.md#a-demand-that-was-met-by-luck). |
+| adb773aa | A fifth of the cores went to other work | 2 min; 21 min | A planted bug named the wrong test. [Slow drives passed for an overload](judging-in-an-overload.md). [A read was never answered](bugs/repeated-read-repairs-for-ever.md). [A count was met only by luck](chance-failures.md#a-demand-that-was-met-by-luck). |
 | fd65694d | Almost nothing | 2.5 min; 17 min | A planted bug that only some deals of the seeds catch. The run before had hidden that, since its test failed there with no bug. |
 
 In all those runs, one of about 2,300 jobs on real processes failed by chance.
@@ -35,3 +35,8 @@ In all those runs, one of about 2,300 jobs on real processes failed by chance.
 **The aim was 15 minutes once built, and it takes 17.** The real processes need 15.5 minutes of their sixteen places, and the computing ends a minute later.
 Several planted bugs on clusters are caught by a timeout of 180 s, and a few in the simulator only after hundreds of seeds. Directed tests would shorten both.
 The benchmarks start together, and then hold about 50 GB of shared memory on 32 cores.
+
+## Merging several changes to the cores
+
+Eight lines of work once shared 32 cores, and each ran only the quick checks, which leave out the searches. Together they failed five simulator tests, too late to mend. Traced one by one, those took under 20 minutes each.
+Four were faults of the product, and one of its test. So run the searches on a core's change before it is merged, and have few such changes in flight. A mend of a rare path leaves the other seeds as they were.

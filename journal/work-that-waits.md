@@ -1,0 +1,25 @@
+# Work that waits for one simulator test
+
+Commit **1829bfbc2** is in this history as a parent of a merge that changes nothing. It has all the product's code, and besides:
+
+- `volume move`, and the spreading of a volume that has grown
+- fixes of five more losses and wrong answers, the two leaks of keys, and a verdict on each of the rest
+- [gates that allow for late machines](late-machines.md), a larger share for guests without a backlog, and no balancing in an overload
+- less work for the managers, and turns that keep an overloaded one in touch with etcd
+- background work that is steered by commits' delay, reloads that keep NBD connections, and `scripts/bench-changes`
+- one page on how a copy is known to be current, a shorter README, and `journal/bugs/`
+
+Each has its journal entry there. To go on, start from that commit's tree. [The run on 300 machines](where-the-time-goes.md) had the gates, and most of the managers' savings.
+
+## The last full test
+
+It ran on e229b9997. That commit's successors mend four of its failures, and have not had a full test.
+
+| Failure | State |
+|---|---|
+| Two planted bugs of moves were missed. | Each has a directed test, which was seen to catch it when edited in by hand. |
+| `mixed`, seed 220: `status` did not name a wait. | The check asked a manager that was 19 ms old, having counted time under faults. Mended, and seeds 220 to 1,499 pass. |
+| `strained`, seed 58: a thin link was convicted late. | A cured probation barred the way round it. Mended, and the tests of limps, fleets and congestion pass. |
+| The planted `vhost-drops-its-pin` was missed by chance. | The cause was not found. Its test now makes three rounds. |
+| **`loss`, seed 82: the cluster did not become healthy.** | **This is why the work waits.** No data was wrong. |
+| `originals_that_return_one_at_a_time…` waited in vain for `status`. | Not traced, and it passed 11 other runs. The second original was let in as outdated, where it should have had no voice, so it may be a loss after a false `adopt --newest`. A drop during the servers' stop is not the cause: forcing one passes. |

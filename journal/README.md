@@ -27,7 +27,7 @@ Those commands are now in `holdfast-lab`.
 - [Pools of drives](pools.md)
 - [Sharing a full network](sharing-a-full-network.md)
 - [Machines that are always late](late-machines.md)
-- [Work that waits for one simulator test](work-that-waits.md)
+- [Work that waits for two simulator tests](work-that-waits.md)
 - [Sharing packets](sharing-packets.md)
 - [More threads without more connections](couriers.md)
 - [Cheaper bytes](cheaper-bytes.md)

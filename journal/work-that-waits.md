@@ -21,6 +21,6 @@ It ran on e229b9997. That commit's successors mend four of its failures, and hav
 | `mixed`, seed 220: `status` did not name a wait. | The check asked a manager that was 19 ms old, having counted time under faults. Mended, and seeds 220 to 1,499 pass. |
 | `strained`, seed 58: a thin link was convicted late. | A cured probation barred the way round it. Mended, and the tests of limps, fleets and congestion pass. |
 | The planted `vhost-drops-its-pin` was missed by chance. | The cause was not found. Its test now makes three rounds. |
-| **`loss`, seed 82: the cluster did not become healthy.** | **Open.** No data was wrong. |
+| **`loss`, seed 82: the cluster did not become healthy.** | **Open.** No data was wrong. Rereading a bad sector held up checkpoints, so its drive was dropped as slow again and again. c68df47a8 mends that, on top of the commit above, and c1312ca24 loosens a check that nobody else has read. With both, the 100 seeds of `loss` pass. Nothing else has been run with them. |
 | **`every_rare_path_runs` lacks the eight paths of moves.** | **Open.** All its seeds passed. Seeds 0 to 299 of `moves` reach seven, but none carries a lost block as a marker, which needs a story. |
 | `originals_that_return_one_at_a_time…` waited in vain for `status`. | Not traced, and it passed 11 other runs. The second original was let in as outdated, where it should have had no voice, so it may be a loss after a false `adopt --newest`. A drop during the servers' stop is not the cause: forcing one passes. |

@@ -110,3 +110,11 @@ Release 3 gives 28, 19 and 29 in seeds 0..60, 60..120 and 120..180, and the buil
 
 The planted bug `hiccups-prolong-a-probation` was caught by luck too. A new deal of `a_probation_ends_among_erratic_drives` passed with it, so it now names the directed test of its rule, `a_drives_hiccup_is_one_late_write…`.
 The seeds still run without it.
+
+## The test runner crashed as it left
+
+One full run reported a planted bug as missed, although its log showed the test failing. The log lacked nextest's last line, and the kernel's had a segmentation fault of nextest, in `pthread_detach`.
+glibc 2.36 marks a thread as detached, and then reads its record, which lies on its stack. If the caller is preempted between the two, the thread can end and free that stack. Up to 40 MiB of stacks stay mapped,
+but on 32 cores nextest has 64. Idle priority makes such a preemption likely, and a full run starts nextest about 1,800 times.
+
+`scripts/built-tests` now tells glibc to keep them all. We could not provoke the crash in 4,000 runs. A small program that makes the same late read crashes without that setting, and does not with it.

@@ -121,8 +121,8 @@ impl Access {
 
     fn identify(&self, peer: &Peer, request: &Request) -> Result<Caller, Distrust> {
         let trust = self.keyring.trust();
-        if !peer.chain.is_empty() {
-            return Ok(Caller { certificate: trust.judge(&peer.chain)?, has_token: false });
+        if peer.has_certificate() {
+            return Ok(Caller { certificate: peer.judge(&trust)?, has_token: false });
         }
         let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
         let token = header.and_then(|it| it.strip_prefix("Bearer ")).ok_or(Distrust::Absent)?;

@@ -250,7 +250,7 @@ impl Manager {
         if !self.check_receipt(now, lane, report.receipt) {
             return;
         }
-        let lost = &report.lost_groups;
+        let lost = self.searches.unanswered(now, &self.map, lane, &report.lost_groups);
         let proposal = |volume: &VolumeReport| {
             let (start, revision, serial) = (report.start, report.revision, volume.serial);
             Some(attachments::Proposal { lane, start, revision, serial, step: volume.step? })
@@ -261,7 +261,7 @@ impl Manager {
         if (report.revision < self.map.grants_changed(lane) || !lost.is_empty() || is_doubted)
             && self.quotas.may_ask_for_grants(now, lane.gateway, lost.len())
         {
-            self.grant(now, lane, lost.clone());
+            self.grant(now, lane, lost);
         }
         for (&id, volume) in &report.volumes {
             let step = proposal(volume).filter(|_| self.map.is_granted(lane, id));
@@ -279,6 +279,7 @@ impl Manager {
             );
         }
         self.newcomers.hear(now, lane.gateway);
+        self.slow_commits.hear(now, &report.traffic.slow_commits);
         if self.fleet.hear_lane(now, &self.map, lane, report).is_none() {
             self.send(Endpoint::Lane(lane), Message::ping(now));
         }

@@ -262,9 +262,11 @@ impl Manager {
             "a map without this entry could be confirmed"
         );
         let view = self.view(now);
-        let mut groups: Vec<_> = groups.iter().filter_map(|id| self.map.groups.get(id)).collect();
-        groups.sort_by_cached_key(|group| !view.is_serving(group));
-        groups.truncate(SAVED_IN + save.rounds * GROUPS_ADDED_EACH_ROUND);
+        let all = groups.iter().filter_map(|id| self.map.groups.get(id));
+        let (serving, others) =
+            (all.clone().filter(|it| view.is_serving(it)), all.filter(|it| !view.is_serving(it)));
+        let count = SAVED_IN + save.rounds * GROUPS_ADDED_EACH_ROUND;
+        let groups = Vec::from_iter(serving.chain(others).take(count));
         for group in groups.into_iter().filter(|group| !save.saved_in.contains(&group.id)) {
             let Some(primary) = self.map.drives.get(&group.primary) else { continue };
             let orders = self.orders.entry(primary.shard).or_default();

@@ -13,6 +13,7 @@ use holdfast_wire::control::LayerTask;
 use super::changes::Changes;
 use super::layout::{PageNames, Parts, locate};
 use super::orphans::OrphanList;
+use super::provisions::Share;
 use super::records::{UNFINISHED, VERSIONS};
 use super::{
     DriveRecord, GatewayRecord, Key, Leftovers, Mirror, ProjectRecord, Record, VolumeRecord,
@@ -189,6 +190,7 @@ impl Mirror {
                 self.insert(record, modified);
             }
         }
+        self.settle_shares();
         Ok(())
     }
 
@@ -269,6 +271,7 @@ impl Mirror {
     }
 
     fn insert_drive(&mut self, id: DriveId, drive: DriveRecord) {
+        self.drives_changed_at = self.drives_changed_at.max(self.modified(Key::Drive(id)));
         let (moves, pool) = (drive.moves, *drive.pool);
         let (from, old_pool) = (self.server_of(id), self.pool_of_drive(id));
         if old_pool != Some(pool) {
@@ -301,6 +304,10 @@ impl Mirror {
         }
         self.permits_from = self.permits_from.max(group.permits_from());
         self.placements.change_group(old, &group);
+        let drives = |it: &GroupRecord| Vec::from_iter(it.members.iter().map(|it| it.drive));
+        if old.is_none_or(|old| drives(old) != drives(&group)) {
+            self.provisions.change_members(old, &group);
+        }
         let old_pool = old.map(|it| *it.pool);
         if old_pool != Some(*group.pool) {
             self.pools.move_group(id, old_pool, *group.pool);
@@ -442,11 +449,11 @@ impl Mirror {
             return;
         }
         for group in old.0 {
-            self.provisions.remove(group, old.1);
+            self.share_changes.push((group, Share::Removed(old.1)));
             self.volumes_by_group.remove(&(group, id));
         }
         for group in new.0 {
-            self.provisions.add(group, new.1);
+            self.share_changes.push((group, Share::Added(new.1)));
             self.volumes_by_group.insert((group, id));
         }
     }

@@ -13,6 +13,7 @@ use holdfast_wire::catalog::{Entry, Subject};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Parts, locate};
+use super::provisions::Share;
 use super::records::{Saving, VERSIONS, decode, encode};
 use super::{Edit, Key, Mirror, PurgeRecord, Record, VolumeRecord, Write};
 use crate::etcd::{Change, Revision};
@@ -320,7 +321,7 @@ impl Mirror {
             self.promised_names.insert(spec.name.clone(), spec.id);
             for &group in &spec.groups {
                 self.promised_by_group.insert((group, spec.id));
-                self.provisions.add(group, spec.share_bytes());
+                self.share_changes.push((group, Share::Added(spec.share_bytes())));
             }
         }
         self.intents.insert(intent.subject, intent);
@@ -337,7 +338,7 @@ impl Mirror {
         }
         for &group in &spec.groups {
             self.promised_by_group.remove(&(group, spec.id));
-            self.provisions.remove(group, spec.share_bytes());
+            self.share_changes.push((group, Share::Removed(spec.share_bytes())));
         }
     }
 }

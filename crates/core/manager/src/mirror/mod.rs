@@ -127,6 +127,8 @@ pub struct Mirror {
     summaries: summaries::Summaries,
     pub placements: Lent<placements::Placements>,
     pub provisions: Lent<provisions::Provisions>,
+    /// Empty between revisions.
+    share_changes: Vec<(GroupId, provisions::Share)>,
     pub served: Lent<served::Served>,
     volumes_by_name: Lent<BTreeMap<String, VolumeId>>,
     volumes_by_birth: Lent<BTreeSet<(Birth, VolumeId)>>,
@@ -150,6 +152,8 @@ pub struct Mirror {
     loss_recorded_at: Revision,
     /// Of any gateway's record. Each grant says whether some gateway has yet to be upgraded.
     gateways_changed_at: Revision,
+    /// Of any drive's record, on which routes depend.
+    pub drives_changed_at: Revision,
     news: News,
 }
 

@@ -18,7 +18,7 @@ use crate::world::{GRACE_S, ManagerNode, World, assert_notes, assert_says, creat
 
 const SIZE: u64 = 1 << 30;
 
-fn add_pool(world: &mut World, name: &str, tier: &str) -> Result<Response, Error> {
+pub fn add_pool(world: &mut World, name: &str, tier: &str) -> Result<Response, Error> {
     let new = NewPool { name: name.into(), tier: Some(tier.into()), token: Some(1) };
     world.call(0, Request::Pool(PoolRequest::Create(new)))
 }

@@ -26,6 +26,7 @@ Those commands are now in `holdfast-lab`.
 - [Moving a volume while it is in use](moving-a-volume.md)
 - [Pools of drives](pools.md)
 - [Sharing a full network](sharing-a-full-network.md)
+- [Machines that are always late](late-machines.md)
 - [Sharing packets](sharing-packets.md)
 - [More threads without more connections](couriers.md)
 - [Cheaper bytes](cheaper-bytes.md)

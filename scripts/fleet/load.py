@@ -103,7 +103,8 @@ class Load:
         with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:
             for second, event in events.items():
                 sleep_until(self.at + second)
-                print(event, file=process.stdin, flush=True)
+                if process.poll() is None:
+                    print(event, file=process.stdin, flush=True)
             sleep_until(self.at + self.seconds)
             verdict, complaint = process.communicate()
         self.reports["verify"] += [json.loads(verdict)] if verdict else []

@@ -35,6 +35,7 @@ pub struct Funnel {
     answered: u64,
     quickest: Quickest,
     distance: Distance,
+    recent: VecDeque<(Time, Duration)>,
     /// The mean of the last few answers that were not overtaken.
     delay: Duration,
     /// When a message last left or was answered, and how long after that a full funnel lets the next out.
@@ -58,6 +59,7 @@ impl Funnel {
             answered: 0,
             quickest: Quickest::default(),
             distance: Distance::default(),
+ recent: VecDeque::new(),
             delay: Duration::ZERO,
             moved_at: Time(0),
             patience: SOONEST_SCOUT,
@@ -85,6 +87,7 @@ impl Funnel {
 
     /// All that it holds may be waiting for one dead receiver, and only a later message can show that.
     pub fn opens_at(&self) -> Time {
+ if holdfast_block::trial::knob(2) > 0 { return Time(0); }
         match self.window.is_full() {
             true => self
                 .window
@@ -96,6 +99,7 @@ impl Funnel {
     }
 
     pub fn take(&mut self, now: Time, cost: u32) -> Rank {
+        if holdfast_block::trial::knob(2) > 0 { self.window.reopen(); }
         if self.window.is_full() {
             self.patience = (self.patience * 2).min(Duration::from_secs(1));
             while self.window.is_full() {
@@ -144,6 +148,8 @@ impl Funnel {
     pub fn finish(&mut self, now: Time, rank: Rank, took: Duration, terms: Terms) -> bool {
         let (sent, was_full) = ((rank.taken_at, rank.cost), self.window.is_full());
         self.distance.note_answer(took);
+        self.recent.push_back((now, took));
+        while self.recent.len() > 1 + holdfast_block::trial::knob(0) as usize { self.recent.pop_front(); }
         if !self.pass(now, rank) {
             return false;
         }
@@ -154,6 +160,8 @@ impl Funnel {
         self.distance
             .consider(now, Finding { delay, quickest, allowed, width, is_narrow, was_full });
         let allowed = self.far().unwrap_or(allowed);
+        holdfast_block::trial::note("funnel_took", took);
+let took = self.recent.iter().filter(|it| now - it.0 < Duration::from_millis(500)).map(|it| it.1).min().unwrap();holdfast_block::trial::note("funnel_least", took);holdfast_block::trial::note("width", Duration::from_millis(width.into()));
         self.window.learn(now, sent, took, Terms { allowed, ..terms });
         true
     }

@@ -89,6 +89,7 @@ impl Window {
         self.round.was_full = true;
     }
 
+    pub(crate) fn reopen(&mut self) { self.size = 1e5; self.paused_until = Time(0); }
     pub(crate) fn rests_until(&self) -> Time {
         self.paused_until
     }

@@ -41,7 +41,7 @@ enum State {
 
 impl Overload {
     pub fn is_held(&self, now: Time) -> bool {
-        matches!(self.state, State::Held { until, .. } if now < until)
+holdfast_block::trial::knob(1) == 0 && matches!(self.state, State::Held { until, .. } if now < until)
     }
 
     /// A long queue has `stood` so long on its path.

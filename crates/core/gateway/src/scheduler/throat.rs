@@ -72,7 +72,7 @@ impl Throat {
         let was_held = self.is_held(now);
         self.overload.note_answer(now, cost, stood, !self.line.is_empty());
         if self.is_held(now) && !was_held {
-            self.funnel.halve_what_is_used();
+            holdfast_block::trial::note("hold", took);self.funnel.halve_what_is_used();
         }
     }
 }

@@ -91,10 +91,13 @@ impl Link {
     ) -> Terms {
         let [(own, throat), (writes, writes_throat)] = [direction, Direction::Write]
             .map(|it| (&self.paths[it as usize], &around.throats[it as usize]));
+        let k = holdfast_block::trial::knob(3);
+        if k == 9 { return Terms { allowed: Duration::from_secs(9), least: 2000.0, most: f32::MAX }; }
+        let common = throat.funnel.delay(now) * k;
         let is_crowded = around.is_awaited || self.rivals > 0;
         if tier == Tier::Bulk && is_crowded && throat.funnel.far().is_none() {
             let half = |path: &Path, throat: &Throat| {
-                path.distance() + path.allowed_queue(now, throat.is_held(now)) / 2
+                path.distance().max(if throat.is_held(now) { Duration::ZERO } else { common }) + path.allowed_queue(now, throat.is_held(now)) / 2
             };
             let mut allowed = half(own, throat);
             // Scans that are a lane's only reads take their own queue for distance. Its commits know better.
@@ -105,7 +108,7 @@ impl Link {
             return Terms { allowed, least: 1.0, most: f32::MAX };
         }
         let queue = if tier == Tier::Prompt { PROMPT_QUEUE } else { own.allowed_queue(now, false) };
-        let allowed = (own.distance() + queue).max(throat.funnel.far().unwrap_or_default());
+        let allowed = (own.distance().max(common) + queue).max(throat.funnel.far().unwrap_or_default());
         let least = (LINKS_GUARANTEE / around.links as f32).max(cost_of(1) as f32);
         Terms { allowed, least: least.min(self.most_guaranteed), most: f32::MAX }
     }

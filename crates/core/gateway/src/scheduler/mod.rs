@@ -250,7 +250,6 @@ impl Scheduler {
             _ => PRICE,
         };
         self.link(shard);
-        let needed = needed.filter(|it| holdfast_block::trial::knob(3) == 0 || !matches!(it, Place::Busy | Place::Bulk));let lane = lane.filter(|_| holdfast_block::trial::knob(3) == 0);
         if !self.admit(now, needed.map(|it| (it, direction)), (volume, sender, since), cost * price)
         {
             return None;
@@ -314,7 +313,7 @@ holdfast_block::trial::note("line", now - since);
             self.called.filter(|&(who, id)| who == sender && needed.clone().any(|it| it == id));
         for id in needed {
             if self.opens_at(id) > now || !(call.is_some() || self.line(id).is_empty()) {
-holdfast_block::trial::note(match id.0 { Place::Funnel => "at_funnel", Place::Link(..) => "at_link", _ => "at_lane" }, Duration::ZERO);
+holdfast_block::trial::note(match id.0 { Place::Funnel => "at_funnel", Place::Link(_, Tier::Prompt) => "at_prompt", Place::Link(_, Tier::Awaited) => "at_awaited", Place::Link(..) => "at_bulk", _ => "at_lane" }, Duration::ZERO);
                 self.line(id).join(volume, sender, since);
                 self.contended.insert(id);
                 return false;

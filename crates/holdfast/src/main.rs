@@ -5,5 +5,6 @@
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> std::process::ExitCode {
+    if std::env::args().any(|it| it == "--poll") { holdfast_block::trial::start(); }
     holdfast::main()
 }

@@ -102,7 +102,7 @@ impl Window {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.in_flight > 0 && self.in_flight as f32 >= self.size
+        holdfast_block::trial::knob(1) == 0 && self.in_flight > 0 && self.in_flight as f32 >= self.size
     }
 
     /// From when the next turn may be taken, if no answer comes first. That turn may be of any cost.
@@ -145,7 +145,7 @@ impl Window {
         if taken_at >= self.round.began {
             self.end_round(now, terms);
         }
-        if self.size < self.first && cost > self.size {
+        if holdfast_block::trial::knob(1) == 0 && self.size < self.first && cost > self.size {
             let pause = took.min(LONGEST_PAUSE).mul_f32(cost / self.size - 1.0);
             self.paused_until = now + pause.min(LONGEST_PAUSE);
         }

@@ -254,6 +254,7 @@ impl Scheduler {
         {
             return None;
         }
+holdfast_block::trial::note("line", now - since);
         if class.is_heavy() {
             self.floods.note_heavy(now, volume, shard);
         }
@@ -329,6 +330,7 @@ impl Scheduler {
         let Some(ticket) = ticket else { return };
         let Some(turn) = ticket.link.take() else { return };
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
+        holdfast_block::trial::note("arrival", now - ticket.sent_at);holdfast_block::trial::note("in_store", in_store);
         let elsewhere = in_store.min(PROMPT_QUEUE * 2) + (self.stopped - ticket.stopped);
         let took = (now - ticket.sent_at).saturating_sub(elsewhere);
         let (tier, throat) = (Tier::of(ticket.class), &mut self.throats[ticket.direction as usize]);
@@ -372,7 +374,7 @@ impl Scheduler {
     /// The drives have read its data, or made it durable.
     pub fn finish(&mut self, now: Time, ticket: Option<Ticket>) {
         let Some(mut ticket) = ticket else { return };
-        let took = now - ticket.sent_at;
+        let took = now - ticket.sent_at;holdfast_block::trial::note("durable", took);
         if let Some(rank) = ticket.rank.take() {
             self.funnel(ticket.direction).pass(now, rank);
         }

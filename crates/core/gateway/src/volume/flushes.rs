@@ -72,6 +72,7 @@ impl Flushes {
             true => cx.now.earlier_by(FRESH_FOR).max(self.last_answered_at),
             false => cx.now.earlier_by(FRESH_FOR),
         };
+        let as_of = as_of.earlier_by(std::time::Duration::from_millis(holdfast_block::trial::knob(2).into()));
         let word = Need { number: cx.next_number(), as_of, is_relayed };
         for &stripe in &stripes {
             streams[stripe].seek_word(cx, word);
@@ -93,7 +94,7 @@ impl Flushes {
         {
             let vouched = streams.all_vouch_for(cx, flush.arrived);
             if !vouched {
-                cx.rare.count(Rare::FlushDoubted);
+                cx.rare.count(Rare::FlushDoubted);holdfast_block::trial::note("doubted", cx.now - flush.arrived);
             }
             if !flush.has_word(cx, streams) {
                 idle = flush.stripes.is_empty().then_some(flush.word);
@@ -102,6 +103,7 @@ impl Flushes {
             if !vouched {
                 break;
             }
+            holdfast_block::trial::note(if flush.stripes.is_empty() { "flush_idle" } else { "flush_commit" }, cx.now - flush.arrived);
             flush.caller.answer(cx, Ok(Answer::Done));
             self.queue.pop_front();
             self.last_answered_at = cx.now;

@@ -37,6 +37,7 @@ impl Transport {
             connection.measure_path(now, MEASURE_EVERY);
             let until = connection.written_at + connection.path.gap(usual);
             if until > now {
+holdfast_block::trial::note("gap", until - now);holdfast_block::trial::note("usual", usual);
                 link.gathers_until = Some(until);
                 self.set_timer(until, Timer::Gathered(peer));
             }

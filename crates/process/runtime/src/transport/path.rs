@@ -50,7 +50,7 @@ impl Path {
         let Some(info) = socket::info(socket) else { return };
         let [least, smoothed] =
             [info.tcpi_min_rtt, info.tcpi_rtt].map(|it| Duration::from_micros(it.into()));
-        self.smoothed = smoothed;
+        self.smoothed = smoothed;holdfast_block::trial::note("tcp_least", least);holdfast_block::trial::note("tcp_smoothed", smoothed);
         if std::mem::replace(&mut self.least, least) != least {
             let wanted = (least * ACK_DELAY).clamp(SHORTEST_ACK_DELAY, LONGEST_ACK_DELAY);
             self.ack_delay = short_timer::allow_for(socket, wanted);
@@ -67,7 +67,7 @@ impl Path {
     pub fn gap(&self, usual_round_trip: Duration) -> Duration {
         // Some answers, such as liveness proofs, take two round trips on the calmest network.
         let queued = usual_round_trip.min(self.smoothed).saturating_sub(self.least * 2);
-        Some(queued / GAP_DIVISOR)
+        Some(queued / (GAP_DIVISOR + holdfast_block::trial::knob(0)))
             .filter(|&it| it >= SHORTEST_GAP)
             .unwrap_or_default()
             .min(LONGEST_GAP)

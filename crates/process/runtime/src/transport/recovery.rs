@@ -117,7 +117,7 @@ impl Transport {
             return;
         };
         if tail.is_overdue(now, round_trip) {
-            let to = connection.peer;
+            let to = connection.peer;holdfast_block::trial::note("probe", round_trip);
             self.send(Outgoing { to, address: None, message: Message::Notice(Notice::Probe) });
             self.write(to);
         }

@@ -45,7 +45,7 @@ impl RoundTrips {
         else {
             return;
         };
-        let took = now - Time(*sent);
+        let took = now - Time(*sent);holdfast_block::trial::note(match message { Message::Pong{..} => "pong", Message::Hailed{..} => "hail", _ => "proof" }, took);
         if let Some(peer) = self.peers.iter_mut().find(|it| it.shard == shard) {
             (peer.heard, peer.last_two) = (now, [took, peer.last_two[0]]);
         } else if self.peers.len() < MOST_PEERS {

@@ -66,9 +66,16 @@ fn check_at(path: &Path, device: &Path) -> Result<(), AccessError> {
         // The offset is -1 for a stack of devices that disagree with each other.
         Some(physical) => read("alignment_offset").unwrap_or(0) % physical == 0,
         // Many drives with 4 KiB sectors say that they have small ones.
-        None => read("start").unwrap_or(0) * SYSFS_SECTOR_BYTES % block == 0,
+        None => starts_on_a_block(device),
     };
     if is_aligned { Ok(()) } else { Err(AccessError::Misaligned { path: path.into() }) }
+}
+
+/// Of a partition, and of every one that a logical volume or a RAID is made of.
+fn starts_on_a_block(device: &Path) -> bool {
+    let start = sysfs::setting(device, "start").and_then(|it| it.parse().ok()).unwrap_or(0_i64);
+    start * SYSFS_SECTOR_BYTES % BLOCK_BYTES as i64 == 0
+        && sysfs::beneath(device).iter().all(|it| starts_on_a_block(it))
 }
 
 /// Or lies wholly on NVMe. There the kernel's "physical sector" is a size that the drive promises to write
@@ -129,14 +136,16 @@ mod tests {
 
     /// The kernel reports no offset, since the disk says that its sectors are small.
     #[test]
-    #[should_panic = "it is taken"]
-    fn known_bug_a_misaligned_partition_beneath_lvm_is_taken() {
-        let volume = tempfile::tempdir().unwrap();
-        let partition = volume.path().join("slaves/sda1");
-        fs::create_dir_all(&partition).unwrap();
-        fs::write(partition.join("start"), "63").unwrap();
-        assert!(check_at(&partition, &partition).is_err());
-        assert!(check_at(volume.path(), volume.path()).is_err(), "it is taken");
+    fn a_misaligned_partition_is_refused_at_any_depth() {
+        for path in ["slaves/sda1", "slaves/md0/slaves/sda1"] {
+            let volume = tempfile::tempdir().unwrap();
+            let partition = volume.path().join(path);
+            fs::create_dir_all(&partition).unwrap();
+            for (start, is_taken) in [("2048", true), ("63", false)] {
+                fs::write(partition.join("start"), start).unwrap();
+                assert_eq!(check_at(volume.path(), volume.path()).is_ok(), is_taken, "{path}");
+            }
+        }
     }
 
     #[test]

@@ -58,7 +58,11 @@ impl Folder {
     /// Whether a backup of any volume has been begun here.
     pub fn has_series(&self) -> io::Result<bool> {
         let children = if self.root.try_exists()? { self.children()? } else { Vec::new() };
-        Ok(children.iter().any(|it| self.root.join(it).join("catalog").is_dir()))
+        Ok(children.iter().any(|it| self.has_series_of(it)))
+    }
+
+    pub fn has_series_of(&self, volume: &str) -> bool {
+        self.root.join(volume).join("catalog").is_dir()
     }
 
     /// Paths and lengths, at any depth. A file that cannot be examined has a length of 0.

@@ -89,6 +89,11 @@ impl Repository {
         Ok(!has_series.map_err(|error| self.failed("list", "", error))?)
     }
 
+    /// Whether it is a folder in which a backup has been begun under that name.
+    pub fn is_begun_in_folder(&self, volume: &str) -> Result<bool> {
+        self.call(async { self.folder.as_ref().is_some_and(|it| it.has_series_of(volume)) })
+    }
+
     pub(crate) fn key(&self) -> Option<&Key> {
         self.key.as_ref()
     }

@@ -35,11 +35,12 @@ pub fn run(
     folders::check_is_mounted(repository, &gateway.client)?;
     let listed = gateway.client.list_some(listing)?;
     let clock = &gateway.client.clock()?;
+    let names_listed = HashSet::from_iter(listed.iter().map(|it| it.name.as_str()));
     let mut due = one_of_each_due_set(&listed, clock);
     due.sort_by_key(|it| it.schedules.backed_up_at);
     let attempt = |volume: &&VolumeInfo| {
         let names = Vec::from_iter(set_of(volume).map(String::as_str));
-        match back_up(repository, gateway, clock, volume) {
+        match back_up(repository, gateway, clock, &names_listed, volume) {
             Ok(made) => made.into_iter().map(Some).collect(),
             Err(error) => {
                 eprintln!("holdfast: {}: {error:#}", names.join(" and "));
@@ -94,6 +95,7 @@ fn back_up(
     repository: &Repository,
     gateway: &Gateway,
     clock: Clock,
+    names_listed: &HashSet<&str>,
     volume: &VolumeInfo,
 ) -> Result<Vec<Value>> {
     let client = &gateway.client;
@@ -106,6 +108,14 @@ fn back_up(
     let Some((schedule, id)) = schedule_if_due(&Vec::from_iter(&set), clock) else {
         return Ok(Vec::new());
     };
+    for member in &set {
+        ensure!(
+            names_listed.contains(member.name.as_str()),
+            "they are backed up only together, and this run does not cover {}. Give all of them the label",
+            member.name
+        );
+        folders::check_has_backups_of(repository, member)?;
+    }
     let period = |time| schedule.period(id, time);
     let create =
         |orders: &[Order]| create::run(repository, gateway, orders, Some(&|| period(clock()).end));

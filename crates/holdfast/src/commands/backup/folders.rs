@@ -4,7 +4,7 @@
 
 use std::os::unix::ffi::OsStrExt;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow};
 use holdfast_backup::Repository;
 use holdfast_manager::api::VolumeInfo;
 use holdfast_runtime::client::Client;
@@ -14,20 +14,44 @@ fn digest(repository: &Repository) -> Option<u32> {
     repository.folder().map(|it| XxHash3_64::oneshot(it.as_os_str().as_bytes()) as u32)
 }
 
+fn knows(volume: &VolumeInfo, folder: u32) -> bool {
+    volume.backup_folders.iter().flatten().any(|&it| it == folder)
+}
+
+fn not_mounted(repository: &Repository, name: &str) -> anyhow::Error {
+    anyhow!(
+        "{0} has no backup of {name}, although that has been backed up there. See that it is mounted on this \
+         machine. If you mean to begin there afresh, run `holdfast backup create {name} --to {0} --new-folder` once",
+        repository.url()
+    )
+}
+
 /// For the start of a command. The repository then notices if its folder is replaced.
 pub fn check_is_mounted(repository: &Repository, client: &Client) -> Result<()> {
-    let Some(own) = digest(repository) else { return Ok(()) };
-    let knows_it = |it: &VolumeInfo| it.backup_folders.iter().flatten().any(|&it| it == own);
-    if repository.is_a_bare_folder()?
-        && let Some(VolumeInfo { name, .. }) = client.list()?.into_iter().find(knows_it)
+    if let Some(own) = digest(repository)
+        && repository.is_a_bare_folder()?
+        && let Some(volume) = client.list()?.into_iter().find(|it| knows(it, own))
     {
-        bail!(
-            "{0} has no backups, although {name} has been backed up there. See that it is mounted on this \
-             machine. If you mean to begin there afresh, run `holdfast backup create {name} --to {0} --new-folder` once",
-            repository.url()
-        );
+        return Err(not_mounted(repository, &volume.name));
     }
     Ok(())
+}
+
+/// Other volumes' backups prove nothing, since they may lie beneath the mount point.
+pub fn check_has_backups_of(repository: &Repository, volume: &VolumeInfo) -> Result<()> {
+    if !digest(repository).is_some_and(|own| knows(volume, own))
+        || repository.is_begun_in_folder(&volume.name)?
+    {
+        return Ok(());
+    }
+    let is_former_name = |name: &String| {
+        let origins = repository.series(name).and_then(|it| it.origins());
+        origins.is_ok_and(|all| all.iter().any(|it| it.volume_id == volume.id.0))
+    };
+    match repository.volumes()?.iter().any(is_former_name) {
+        true => Ok(()),
+        false => Err(not_mounted(repository, &volume.name)),
+    }
 }
 
 /// The volume's series must have been begun, or a failure would leave a folder that is known and bare.

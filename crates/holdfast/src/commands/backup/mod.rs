@@ -245,6 +245,9 @@ pub fn run(Args { json, key_file, action }: Args, cluster: Option<&Path>) -> Res
             let orders = Order::all(&gateway, &sources, full)?;
             if !new_folder {
                 folders::check_is_mounted(&repository, &gateway.client)?;
+                for order in &orders {
+                    folders::check_has_backups_of(&repository, &order.volume)?;
+                }
             }
             warn_of_absent_partners(&orders);
             let backups = create::run(&repository, &gateway, &orders, None)?;

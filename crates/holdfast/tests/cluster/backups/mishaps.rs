@@ -198,6 +198,10 @@ fn a_folder_that_is_not_mounted_is_no_new_place() -> Result<()> {
     assert_eq!(fs::read_dir(mount)?.count(), 1);
     place.run(&cluster, "create db --new-folder")?;
     assert_eq!(count(&place.run(&cluster, "run")?), 1);
+
+    // Its backups are there under its former name.
+    cluster.run("volume rename db renamed")?;
+    place.run(&cluster, "create renamed")?;
     cluster.finish()
 }
 
@@ -300,8 +304,8 @@ fn a_link_in_a_share_does_not_hide_that_it_is_not_mounted() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "it went beneath the mount point")]
-fn known_bug_one_backup_beneath_a_mount_point_admits_all() {
-    let outcome = back_up_without_the_share("$H backup create new --to mount/now --new-folder");
-    assert!(outcome.unwrap().code != Some(0), "it went beneath the mount point");
+fn one_backup_beneath_a_mount_point_admits_no_other() -> Result<()> {
+    let beneath = "$H backup create new --to mount/now --new-folder";
+    assert!(back_up_without_the_share(beneath)?.stderr.contains("See that it is mounted"));
+    Ok(())
 }

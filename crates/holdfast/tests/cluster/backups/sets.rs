@@ -112,6 +112,8 @@ fn schedules_take_them_together_and_a_cut_run_is_finished() -> Result<()> {
         place.run(&cluster, "prune wal --keep-none")?;
         cut_off_wal(&cluster, &place, "run")?;
         go_on();
+        refused(&mut place.command(&cluster, "run --label tier=gold"), "does not cover wal")?;
+        cluster.run("volume set wal --label tier=gold")?;
         let made = place.run(&cluster, "run --label tier=gold")?;
         assert!(made[0]["instant"].is_u64() && made[0]["instant"] == made[1]["instant"], "{made}");
         assert!(text(&made[0], "name").ends_with("-2"), "it began afresh: {made}");

@@ -110,15 +110,23 @@ impl Device {
         self.share.as_ref().is_some_and(Share::is_marked)
     }
 
+    /// As for a guest that may be paused, once QEMU has read the log.
+    #[cfg(test)]
+    pub(crate) fn unmark(&self) {
+        self.share.iter().for_each(|it| it.unmark_if_read(&self.memory).unwrap());
+        assert!(!self.has_unsent_pages());
+    }
+
     /// Call it whenever the log or the rings may be other ones.
     pub(super) fn share_log(&mut self) -> Result<(), Error> {
         let mut new = None;
         if let Some(file) = self.memory.log_file().filter(|_| self.running_count() > 0) {
             let rings = Vec::from_iter(self.ring_flags());
-            let is_unsent = |it: &Flags| matches!(it.mark(&self.memory), Ok(Mark::Unsent));
+            let is_unsent = |it: &Flags| it.mark(&self.memory).is_ok_and(Mark::is_unsent);
             let disk = Sharer {
                 name: self.disk.name.clone(),
-                is_marked: rings.iter().any(is_unsent),
+                // A disk at another gateway may change pages, and nothing here would hear of that.
+                is_marked: !self.may_be_paused || rings.iter().any(is_unsent),
                 rings,
                 memo: self.memo.clone(),
                 may_have_left: self.may_be_saved_paused(),
@@ -166,7 +174,7 @@ impl Device {
     }
 
     fn mark_as_sent(&self) -> Result<(), Error> {
-        self.ring_flags().try_for_each(|it| it.replace(&self.memory, Mark::Unsent, Mark::Served))
+        self.ring_flags().try_for_each(|it| it.set_unsent(&self.memory, false))
     }
 
     fn ring_flags(&self) -> impl Iterator<Item = Flags> {
@@ -208,7 +216,7 @@ impl Device {
         let is_logging = self.memory.is_logging;
         let has_arrived = known == Some(Known::Nothing) && found != Mark::None;
         let may_be_stale = found == Mark::Stale
-            || (found == Mark::Unsent && known < Some(Known::OwnsMarks))
+            || (found.is_unsent() && known < Some(Known::OwnsMarks))
             || (has_arrived && base != ring.used_index());
         if may_be_stale && !std::mem::replace(&mut self.is_stale, true) {
             tracing::error!(
@@ -218,7 +226,7 @@ impl Device {
                  source, or boot the guest afresh"
             );
         }
-        self.has_found_mark |= self.is_stale || found == Mark::Lost;
+        self.has_found_mark |= self.is_stale || found.is_lost();
 
         if self.running_count() == 0 {
             let is_redial = !matches!(self.opening, Opening::Over | Opening::Arriving);
@@ -241,15 +249,17 @@ impl Device {
         if !std::mem::replace(&mut self.has_started, true) && is_logging {
             self.memory.mark_all_changed();
         }
+        // Release 2 did not say whether it had changed anything.
+        let is_unsent = is_logging && (found.is_unsent() || found == Mark::None);
         let mark = match found {
             _ if self.is_stale => Mark::Stale,
             _ if self.has_found_mark => Mark::Lost,
-            // Release 2 did not say whether it had changed anything.
-            Mark::Unsent | Mark::None if is_logging => Mark::Unsent,
+            _ if is_unsent => Mark::Unsent,
             _ => Mark::Served,
         };
         self.memo.iter().filter(|_| !has_arrived).for_each(|it| it.learn(Known::OwnsMarks));
         ring.flags().set(&self.memory, mark)?;
+        ring.flags().set_unsent(&self.memory, is_unsent)?;
         if self.life == Life::Here {
             self.note_life();
         }

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use super::memo::{Known, Memo};
 use crate::Error;
 use crate::memory::{Inode, Memory};
-use crate::ring::{Flags, Mark};
+use crate::ring::Flags;
 
 /// Those that a gateway's guests are in. Give every device of the process a clone.
 #[derive(Clone, Default)]
@@ -125,7 +125,7 @@ impl Share {
         for disk in log.disks.values_mut().filter(|it| !it.is_marked) {
             // Or an idle disk that redialled would take the mark for another QEMU's.
             disk.memo.iter().for_each(|it| it.learn(Known::OwnsMarks));
-            disk.rings.iter().try_for_each(|it| it.replace(memory, Mark::Served, Mark::Unsent))?;
+            disk.rings.iter().try_for_each(|it| it.set_unsent(memory, true))?;
             disk.is_marked = true;
         }
         Ok(())
@@ -140,7 +140,7 @@ impl Share {
         let Log { disks, is_empty_until, .. } = &mut *lock(&self.log);
         let own = disks.get_mut(&self.key).expect("it has not left");
         if own.is_marked && memory.look_for_empty_log(is_empty_until) {
-            own.rings.iter().try_for_each(|it| it.replace(memory, Mark::Unsent, Mark::Served))?;
+            own.rings.iter().try_for_each(|it| it.set_unsent(memory, false))?;
             own.is_marked = false;
         }
         Ok(())

@@ -17,6 +17,7 @@ const NO_KICKS: u16 = 1;
 const LOST: u16 = 0xdead & !NO_KICKS;
 const SERVED: u16 = 0x4e00;
 const UNSENT: u16 = 0x4e02;
+const LOST_AND_UNSENT: u16 = 0xdeae;
 const STALE: u16 = 0x57a0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +30,9 @@ pub enum Mark {
     Unsent,
     /// The guest has lost this disk.
     Lost,
-    /// And it came without pages that a gateway had changed, so it must not run.
+    /// Both of those. Its other disks may have changed pages, and it can be the last to stop.
+    LostAndUnsent,
+    /// It has lost this disk, and came without pages that a gateway had changed, so it must not run.
     Stale,
 }
 
@@ -39,9 +42,18 @@ impl Mark {
             LOST => Self::Lost,
             SERVED => Self::Served,
             UNSENT => Self::Unsent,
+            LOST_AND_UNSENT => Self::LostAndUnsent,
             STALE => Self::Stale,
             _ => Self::None,
         }
+    }
+
+    pub fn is_unsent(self) -> bool {
+        matches!(self, Self::Unsent | Self::LostAndUnsent)
+    }
+
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Lost | Self::LostAndUnsent)
     }
 
     fn flags(self) -> u16 {
@@ -50,6 +62,7 @@ impl Mark {
             Self::Served => SERVED,
             Self::Unsent => UNSENT,
             Self::Lost => LOST,
+            Self::LostAndUnsent => LOST_AND_UNSENT,
             Self::Stale => STALE,
         }
     }
@@ -65,30 +78,35 @@ impl Flags {
         Ok(Mark::from_flags(u16::from_le(flags)))
     }
 
-    /// Nothing takes the place of [`Mark::Lost`] or [`Mark::Stale`].
+    /// A disk that is lost stays so, and nothing takes the place of [`Mark::Stale`].
     pub fn set(self, memory: &Memory, new: Mark) -> Result<(), Error> {
-        self.remark(memory, new, |old| !matches!(old, Mark::Lost | Mark::Stale))
+        self.remark(memory, |old| match (old, new) {
+            (Mark::Stale, _) | (Mark::LostAndUnsent, Mark::Stale) => Some(Mark::Stale),
+            (Mark::Lost | Mark::LostAndUnsent, _) => None,
+            (Mark::Unsent, Mark::Lost) => Some(Mark::LostAndUnsent),
+            _ => Some(new),
+        })
     }
 
-    /// It leaves anything else alone. A kernel that takes over from another may have reused the ring's memory
-    /// before it resets the disk.
-    pub fn replace(self, memory: &Memory, old: Mark, new: Mark) -> Result<(), Error> {
-        self.remark(memory, new, |found| found == old)
+    /// It leaves anything but our marks alone. A kernel that takes over from another may have reused the ring's
+    /// memory before it resets the disk.
+    pub fn set_unsent(self, memory: &Memory, is_unsent: bool) -> Result<(), Error> {
+        self.remark(memory, |old| match (old, is_unsent) {
+            (Mark::Served, true) => Some(Mark::Unsent),
+            (Mark::Lost, true) => Some(Mark::LostAndUnsent),
+            (Mark::Unsent, false) => Some(Mark::Served),
+            (Mark::LostAndUnsent, false) => Some(Mark::Lost),
+            _ => None,
+        })
     }
 
     pub(super) fn want_kicks(self, memory: &Memory, wanted: bool) -> Result<(), Error> {
         self.update(memory, |flags| flags & !NO_KICKS | u16::from(!wanted))
     }
 
-    fn remark(
-        self,
-        memory: &Memory,
-        new: Mark,
-        gives_way: impl Fn(Mark) -> bool,
-    ) -> Result<(), Error> {
-        self.update(memory, |flags| match gives_way(Mark::from_flags(flags)) {
-            true => new.flags() | flags & NO_KICKS,
-            false => flags,
+    fn remark(self, memory: &Memory, new: impl Fn(Mark) -> Option<Mark>) -> Result<(), Error> {
+        self.update(memory, |flags| {
+            new(Mark::from_flags(flags)).map_or(flags, |it| it.flags() | flags & NO_KICKS)
         })
     }
 

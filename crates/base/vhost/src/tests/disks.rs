@@ -1,6 +1,7 @@
 //! A guest that migrates with two disks: the rig's own, and one that is idle.
 
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 
 use vhost::vhost_user::message::{
     FrontendReq, VhostUserConfigFlags, VhostUserHeaderFlag, VhostUserInflight,
@@ -81,10 +82,14 @@ impl Idle {
     }
 }
 
+/// Neither disk has a mark yet.
 fn migrating() -> (Rig, Idle, File) {
     let mut rig = Rig::running();
     let (mut idle, log) = (Idle::start(&rig, None), rig.begin_migration());
     idle.share(&rig, &log);
+    log.write_all_at(&vec![0; log.metadata().unwrap().len() as usize], 0).unwrap();
+    rig.device.unmark();
+    idle.device.unmark();
     (rig, idle, log)
 }
 
@@ -128,6 +133,7 @@ fn a_disk_that_joins_a_log_late_gets_its_mark() {
     let log = rig.begin_migration();
     rig.write_once();
     let mut idle = Idle::start(&rig, None);
+    idle.device.may_be_paused = true;
     idle.share(&rig, &log);
     assert_eq!(hold_a_destination(rig), [true; 2]);
 }
@@ -146,26 +152,47 @@ fn a_disk_keeps_its_mark_while_one_that_was_cut_off_may_have_the_log() {
     }
 }
 
+/// The rig's own disk changes a page and stops. The gateway of the other is killed before that does.
+fn is_held_for_a_last_disk(is_at_another_gateway: bool, may_be_paused: bool) -> bool {
+    let mut rig = Rig::running();
+    let log = rig.begin_migration();
+    if is_at_another_gateway {
+        rig.migrations = Migrations::default();
+    }
+    let mut idle = Idle::start(&rig, None);
+    idle.device.may_be_paused = may_be_paused;
+    if !is_at_another_gateway {
+        idle.device.mark_as_lost().unwrap();
+    }
+    idle.share(&rig, &log);
+    rig.write_once();
+    rig.stop();
+    rig.move_to_another_qemu();
+    rig.redial_is_held() || Idle::start(&rig, None).device.is_stale
+}
+
+#[test]
+fn a_last_disk_bears_the_mark_at_another_gateway_or_when_it_is_lost() {
+    assert!(is_held_for_a_last_disk(true, false));
+    assert!(is_held_for_a_last_disk(false, false) && is_held_for_a_last_disk(false, true));
+}
+
 #[test]
 #[should_panic = "nothing holds the guest"]
-fn known_bug_a_last_disk_that_cannot_bear_the_mark_loses_the_log_unnoticed() {
-    let is_held = [true, false].map(|is_at_another_gateway| {
-        let mut rig = Rig::running();
-        let log = rig.begin_migration();
-        if is_at_another_gateway {
-            rig.migrations = Migrations::default();
-        }
-        let mut idle = Idle::start(&rig, None);
-        idle.share(&rig, &log);
-        if !is_at_another_gateway {
-            idle.device.mark_as_lost().unwrap();
-        }
-        rig.write_once();
-        rig.stop();
-        rig.move_to_another_qemu();
-        rig.redial_is_held() || Idle::start(&rig, None).device.is_stale
-    });
-    assert!(is_held.contains(&true), "nothing holds the guest");
+fn known_bug_a_last_disk_that_may_be_paused_bears_no_mark_at_another_gateway() {
+    assert!(is_held_for_a_last_disk(true, true), "nothing holds the guest");
+}
+
+#[test]
+fn a_lost_disk_that_has_stopped_holds_no_guest_and_stays_lost() {
+    let (mut rig, mut idle, _) = migrating();
+    rig.write_once();
+    idle.device.mark_as_lost().unwrap();
+    rig.stop();
+    idle.stop();
+    rig.move_to_another_qemu();
+    let arrived = Idle::start(&rig, None).device;
+    assert!(arrived.has_found_mark() && !arrived.is_stale);
 }
 
 #[test]

@@ -89,9 +89,9 @@ fn a_guest_that_arrives_without_its_last_pages_does_not_run() {
             rig.write_once();
         }
         (0..redials).for_each(|_| drop(rig.redial_while_logging()));
-        assert_eq!(rig.device.has_unsent_pages(), has_changed);
+        assert!(rig.device.has_unsent_pages(), "a disk at another gateway may have changed some");
         rig.move_to_another_qemu();
-        assert_eq!([rig.redial_is_held(), rig.redial_is_held()], [has_changed; 2]);
+        assert_eq!([rig.redial_is_held(), rig.redial_is_held()], [true; 2]);
     }
 }
 

@@ -63,3 +63,5 @@ Each was one run, with a Linux guest that had read 31 MiB.
 
 **Tests.** `tests/disks.rs` in the `vhost` crate, and with Linux `a_stale_guest_writes_nothing_to_its_other_disk`. The planted bugs are `vhost-marks-one-disk-alone`, `vhost-late-disk-unmarked`, `vhost-cut-off-disk-forgotten`, `vhost-idle-disk-disowns-its-mark`,
 `vhost-reload-overlooks-an-idle-disk`, `vhost-reload-frees-a-stale-guest`, `vhost-first-start-passes-for-life`, `vhost-closes-with-a-request-unread` and `vhost-stop-is-read-whole`.
+
+Release 4 has [later verdicts](verdicts-on-the-known-losses.md) on some of what is left here.

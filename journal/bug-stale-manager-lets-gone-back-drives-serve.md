@@ -1,12 +1,12 @@
 # A manager that was off lets gone-back drives serve older data
 
-**Open.** Promises B1 and D2. Found by a separate model run that checked a record of requests against the promises.
+**[Fixed in release 4](verdicts-on-the-known-losses.md#fixed),** by neither option below: managers now merge each other's marks. Promises B1 and D2. Found by a separate model run that checked a record of requests against the promises.
 
 **How it showed.** One manager was stopped. Blocks were flushed, the site lost power, and the drives were put back to images. The stopped manager started first. The blocks read as older data, also after the other two had returned.
 
 **The cause.** A drive takes [marks](marking-a-groups-progress.md) only as it starts, and one manager is enough for that. Managers send each other no marks.
 
-**The test.** `testing/known-bugs/store/stale-manager-lets-gone-back-drives-serve`.
+**The test.** `a_manager_with_old_marks_lets_no_drive_start_until_it_has_those_of_most`.
 
 ## Options, none of them built
 

@@ -16,3 +16,5 @@ A token that is used again with another name *and* other settings is not noticed
 
 **The cost** is one more entry in memory for each volume, ten bytes for each listed delete or rollback, and a walk through that list for a create without the header. Not measured.
 **The tests** are `a_token_makes_one_volume_whatever_becomes_of_its_name`, `a_token_outlasts_a_move_a_purge_and_a_rebuild_of_the_map` and `a_rollbacks_token_outlasts_hundreds_more`.
+
+Release 4 has [later verdicts](verdicts-on-the-known-losses.md) on some of what is left here.

@@ -15,3 +15,5 @@ To keep only the writes before the first damaged one would still serve older dat
 **What is left.** Before `upgrade finish`, no message says that a doubt comes of damage, so the old outcome stands. It does too if the trusted drive is no voter and the longer history is a witness's.
 
 **The tests** are the simulator's `a_trusted_survivor_does_not_take_back_a_write_that_it_doubts`, and `trust_in_a_copy_whose_seal_has_rotted…`. The planted bug is `trust-takes-back-doubted-writes`.
+
+Release 4 has [later verdicts](verdicts-on-the-known-losses.md) on some of what is left here.

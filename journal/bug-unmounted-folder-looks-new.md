@@ -21,3 +21,5 @@ The first backup ever to a bare mount point makes the same calls, and gets the s
 
 **What is left.** That run also found that a link inside the share changed the digest, which is now of the path as it was given (`a_link_in_a_share_does_not_hide_that_it_is_not_mounted`).
 And one series beneath the mount point makes it pass for all volumes: `known_bug_one_backup_beneath_a_mount_point_admits_all`. To ask for the volume's own series would refuse each renamed volume, unless the digest had the name too.
+
+Release 4 has [later verdicts](verdicts-on-the-known-losses.md) on some of what is left here.

@@ -32,3 +32,5 @@ The journal and the manual admitted these. Each was held against [the promises](
 | It learns the names of a clone's parents | It is granted their data too. |
 | A restore that fails keeps its attachment | [Fixed](bug-timed-out-attach-keeps-the-volume.md). |
 | Cinder believes revoked managers, adopts an unfinished import, or leaves a group's snapshots; exports use up a gateway's grants | Each had been fixed. |
+
+Release 4 has [later verdicts](verdicts-on-the-known-losses.md) on some of what is left here.

@@ -60,3 +60,5 @@ The wait after [a staggered cut's last two racks](bug-last-two-racks-need-an-ope
 | A server restarts between the end of its scrub and the command's last look | Its count of objects that were not compared is forgotten. They were read all the same. Only read. |
 | A shard may take a peer's address from a stale route | That lasts until the drive's next report, which brings it the route. Only read. |
 | Compaction may not start on the smallest drives under constant load | Its seed has been dealt anew, and was not sought again. |
+
+Release 4 has [later verdicts](verdicts-on-the-known-losses.md) on some of what is left here.

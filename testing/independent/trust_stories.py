@@ -101,7 +101,7 @@ def may(who, method, path):
         return who == "read-only" and path == "/v1/tokens"
     if who in ("read-only", "token"):
         return not path.startswith("/v1/map") and (who != "token" or path not in PRIVATE)
-    own = {"hypervisor": ["/v1/volumes"], "manager": ["/v1/revocations"]}
+    own = {"hypervisor": ["/v1/volumes"], "manager": ["/v1/revocations", "/v1/marks"]}
     return who != "stranger" and path in ["/v1/ready", "/v1/revision", *own.get(who, [])]
 
 

@@ -130,6 +130,8 @@ pub struct Backing {
     pub baselines: Vec<Baseline>,
     /// This layer is to be left at the same instant as those of the other volumes.
     pub joint: Option<(LayerId, Joint)>,
+    /// Only a [`CopyReceipt`](crate::CopyReceipt) of this edition counts.
+    pub key_edition: Since<4, u32>,
 }
 
 /// A snapshot of several of one gateway's volumes.

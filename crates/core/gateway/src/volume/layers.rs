@@ -41,7 +41,8 @@ impl Volume {
         if grant.volume.layer > old.layer && !self.outstanding.requests.is_empty() {
             cx.rare.count(Rare::LayerLeftUnderLoad);
         }
-        if grant.backing.copies_since != self.grant.backing.copies_since {
+        let copying = |it: &Grant| (it.backing.copies_since, it.backing.key_edition);
+        if copying(&grant) != copying(&self.grant) {
             self.copied = None;
         }
         let scope = |it: &Grant| {

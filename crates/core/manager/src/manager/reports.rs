@@ -258,7 +258,8 @@ impl Manager {
         // Fresh grants let a lane show that it is still running.
         let is_doubted =
             report.volumes.values().filter_map(proposal).any(|it| it.may_be_outlived(&self.map));
-        if (report.revision < self.map.grants_changed(lane) || !lost.is_empty() || is_doubted)
+        let changed_at = self.map.grants_changed(lane).max(self.rekeyed_at());
+        if (report.revision < changed_at || !lost.is_empty() || is_doubted)
             && self.quotas.may_ask_for_grants(now, lane.gateway, lost.len())
         {
             self.grant(now, lane, lost);

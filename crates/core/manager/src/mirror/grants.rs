@@ -94,6 +94,7 @@ impl Mirror {
             copies_since: *copies_since,
             baselines: Vec::new(),
             joint: volume.history.open_joint(),
+            key_edition: Default::default(),
         };
         Some(Grant {
             volume: volume.spec.clone(),

@@ -271,6 +271,16 @@ impl Client {
         self.send(self.managers[0], &Call::get("revocations"), timeout).ok()?.ok()
     }
 
+    /// Likewise. A manager of release 3 lacks the route, and counts as having none.
+    pub fn marks(&self, timeout: Duration) -> Option<holdfast_map::ProgressMarks> {
+        match self.send(self.managers[0], &Call::get("marks"), timeout).ok()? {
+            Err(Error { kind: ErrorKind::Forbidden | ErrorKind::NotFound, .. }) => {
+                Some(Default::default())
+            }
+            marks => marks.ok(),
+        }
+    }
+
     pub fn start_scrub(&self) -> Result<u64, Error> {
         self.add(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
     }

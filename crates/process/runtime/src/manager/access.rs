@@ -29,7 +29,7 @@ use crate::http_server::{Doorman, Peer};
 use crate::{Encryption, now};
 
 /// What managers ask each other. Those that start together must not wait for each other to answer.
-const AMONG_MANAGERS: [&str; 2] = ["/v1/ready", "/v1/revocations"];
+const AMONG_MANAGERS: [&str; 3] = ["/v1/ready", "/v1/revocations", "/v1/marks"];
 
 pub(super) struct Access {
     pub keyring: Arc<Keyring>,

@@ -147,7 +147,10 @@ impl Call {
 
     /// Whether it may still make this edit.
     pub fn check_in_time(&self, view: View, edit: &Edit) -> Result<(), Error> {
-        self.seen.map_or(Ok(()), |seen| late_calls::check(view, &self.request, edit, seen))
+        match self.seen {
+            Some(seen) => late_calls::check(view, &self.request, edit, seen),
+            None => late_calls::check_token_would_be_known(view.map, &self.request),
+        }
     }
 
     /// Has the call undo no later request, and no earlier one undo it.

@@ -1,7 +1,7 @@
 # An earlier start has no voice
 
 A drive's count of starts used to be checked only in [proposals and leases](whose-drive-it-is.md#a-displaced-namesake-ran-on). A suspended original needs neither to vote, to recruit or to report.
-Now the count travels with every message between drives, every report and every gateway's request. [The protocol](../docs/design/protocol.md#old-and-empty-drives) says what each listener does.
+Now the count travels with every message between drives, every report and every gateway's request. [The protocol](../docs/design/current-copies.md#has-a-drive-gone-back) says what each listener does.
 
 ## What was weighed
 

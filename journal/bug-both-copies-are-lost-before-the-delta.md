@@ -8,7 +8,7 @@ to wait for the delta. The second lasts for minutes after a long outage.
 had begun with, and a guest may have read those. And a successor could take only one drive's delta.
 
 **The fix.** No epoch serves until every witness has a durable delta. To keep that short, a new witness's base is the last settled write, and it widens the delta in the
-background. Meanwhile a successor takes the earlier witness's delta first. [The replica's README](../crates/core/replica/README.md#when-both-counted-copies-are-lost) has the rules.
+background. Meanwhile a successor takes the earlier witness's delta first. [The replica's README](../docs/design/current-copies.md#can-partial-copies-make-a-whole) has the rules.
 
 **What would not do.**
 

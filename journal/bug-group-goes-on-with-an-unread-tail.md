@@ -6,7 +6,7 @@ write was their witness. A voter restarted while they went back to the third cop
 **The cause** of those three was that the check and the cure each needed a particular other drive. Only a witness read the tail, and only a whole copy could be synced from.
 
 **The fix** needs neither. The source reads its own tail back. Any drive that the writes waited for can show that they were never saved, and the voters then take them back from their own stores, which had the blocks beneath all along.
-The witness's objection and its three states are gone. [The replica's README](../crates/core/replica/README.md#the-tail-of-two-voters) has the rules, and [limits.md](../docs/limits.md#every-copy-of-a-write-is-damaged) the case that no design avoids.
+The witness's objection and its three states are gone. [The replica's README](../docs/design/current-copies.md#tails) has the rules, and [limits.md](../docs/limits.md#every-copy-of-a-write-is-damaged) the case that no design avoids.
 
 **What was wrong with the first draft.** It passed that plot in 150 of 150 seeds. We found the first three of these by reading.
 

@@ -17,7 +17,7 @@ Each took it for a torn write, and dropped it. They started before the third and
 
 The fourth was tried for FUA in commit `7640f38b`. Over 2,000 lone commits of one store, in virtual time, the p99 rose from 50 to 91 µs on a datacentre drive, and from 4.0 to 7.6 ms on a consumer one.
 
-The first is protocol-aware recovery (Alagappan et al., FAST 2018), and [the protocol](../crates/core/replica/README.md#writes-in-doubt) has its rules.
+The first is protocol-aware recovery (Alagappan et al., FAST 2018), and [the protocol](../docs/design/current-copies.md#doubts) has its rules.
 
 ## Keeping the doubt
 

@@ -16,7 +16,7 @@ and did not take one when room came back.
 
 ## The fix
 
-[The replica's README](../crates/core/replica/README.md#when-both-counted-copies-are-lost) has the rules. Every witness takes a delta in the background, from a
+[The replica's README](../docs/design/current-copies.md#can-partial-copies-make-a-whole) has the rules. Every witness takes a delta in the background, from a
 second base that stands still while fewer than three copies count. The search for a successor accepts a standby's delta, but only after an operator has
 trusted it, or a manager has written both copies off. A lone survivor's delta may use half of the reserve, and is taken as soon as room returns.
 

@@ -6,7 +6,7 @@ Promise L5. The outside check found it.
 copies were still catching up, went on with a successor. This one stalled, and `status` asked for `trust-survivor`.
 
 **The cause,** by reading. The new config counts two copies, so the witness's delta for its first epoch is no longer a survivor's (`is_of_survivor`). The witness can record that delta before the second copy has activated, and until then that copy has no vote.
-So no voter answers, and `successor::proof` applies the rule for [two lost copies](../crates/core/replica/README.md#when-both-counted-copies-are-lost): it is too soon until they are written off. By that rule the wait ends with the grace period, which we did not watch.
+So no voter answers, and `successor::proof` applies the rule for [two lost copies](../docs/design/current-copies.md#can-partial-copies-make-a-whole): it is too soon until they are written off. By that rule the wait ends with the grace period, which we did not watch.
 The window lasts for one round of peering, so it is long only on slow drives.
 
 **The test** is the story `survivor-dies-as-a-copy-is-counted`. It slows the old copy, and cuts that copy's power too, so that it cannot finish activating. It failed in 3 runs of 3 on `20fa78c7`, and in 3 of 3 on `bee96b77`, so the

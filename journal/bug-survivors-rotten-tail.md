@@ -13,7 +13,7 @@ The block then read as an error until it was rewritten. The same happened beside
 block may be stale, for all that anyone can tell. Two voters never had this bug, because the second [objects](damaged-authority.md) while the group peers.
 
 **The fix.** Whoever syncs from a lone voter takes its unsettled writes first, and objects if one of them is intact on no drive. The group then goes on from a successor if
-the other drives have one, and otherwise waits for those that are away. [The replica's README](../crates/core/replica/README.md#a-lone-voters-tail) has the rules.
+the other drives have one, and otherwise waits for those that are away. [The replica's README](../docs/design/current-copies.md#tails) has the rules.
 
 **A second bug** stood in the way. A copy that had just been dropped was to second a fallback source if it had activated the authority's last epoch. But the authority
 activates again in every attempt, so none ever did, and the group waited for an operator. It now needs only the epoch of the authority's last write.
@@ -51,7 +51,7 @@ with a marker, which later displaced the saved block on the third copy.
 The simulator showed a new config every few milliseconds, and in the end the block was lost anyway.
 
 **The fix** counts nobody, and adds no message to an ordinary failover. The witness pulls those writes for its delta anyway, and now objects if one is lost on both voters. The group then waits for the dropped copy. If that
-lacks the write, the voters sync from it, as they would from a [fallback source](damaged-authority.md). [The replica's README](../crates/core/replica/README.md#the-tail-of-two-voters) has the rules.
+lacks the write, the voters sync from it, as they would from a [fallback source](damaged-authority.md). [The replica's README](../docs/design/current-copies.md#tails) has the rules.
 
 If that copy has restarted, an operator must trust it. No rule can do without that, since an image from just before a *saved* write gives the very same answers. With `one-dropped-copy-is-believed`, 8 of the 10 seeds
 that play such an image served stale data.

@@ -14,6 +14,7 @@ use super::attention::{self, Focus};
 use super::doubts::Evidence;
 use super::quotas::Topic;
 use super::{Job, Manager, PendingOrders};
+use crate::COPIES;
 use crate::decide::{attachments, clones, erasure, layers};
 use crate::door::{self, Vetted};
 
@@ -197,10 +198,12 @@ impl Manager {
 
     /// Any copy's report may be the last that a surplus one was waiting for.
     fn verify_for_surplus(&mut self, now: Time, reporter: DriveId, group: GroupId) {
-        if let Some(group) = self.map.groups.get(&group)
-            && (group.members.iter().map(|it| it.drive).chain([reporter]))
-                .any(|drive| erasure::awaits_verification(self.view(now), group, drive))
-        {
+        let Some(group) = self.map.groups.get(&group) else { return };
+        // When a rack is out, a fifth of all reports are of groups that can spare no member.
+        let can_spare_one = group.counted().count() >= COPIES;
+        let members = group.members.iter().map(|it| it.drive).filter(|_| can_spare_one);
+        let mut drives = members.chain(group.member(reporter).is_none().then_some(reporter));
+        if drives.any(|drive| erasure::awaits_verification(self.view(now), group, drive)) {
             self.order_verification(group.id);
         }
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use holdfast_block::{Epoch, GroupId, LayerId};
-use holdfast_manager::api::{self, Attach, NewVolume, Request, Response};
+use holdfast_manager::api::{self, Attach, NewVolume, Place, PlaceKind, Request, Response};
 use holdfast_map::{AttachmentId, Endpoint, Grant, LaneId, Move, Proposal, RackId};
 use holdfast_wire::Node;
 use holdfast_wire::control::{
@@ -366,6 +366,12 @@ fn time_a_manager(pools: usize) {
     time("opening every volume", &|fleet| (0..133).for_each(|it| fleet.open_clients(it)));
     time("a rack's failover", &|it| it.fail_rack("rack3"));
     time("writing without the rack", &|it| it.run(10 * TICKS_A_SECOND));
+    time("rebuilding it, with no copy ever finished", &|fleet| {
+        let place = Place { kind: PlaceKind::Rack, name: "rack3".into() };
+        let call = fleet.world.ask(0, Request::Drain { place });
+        fleet.run(10 * TICKS_A_SECOND);
+        fleet.world.answer_soon(call).unwrap();
+    });
 }
 
 /// The time that a manager's deciding thread would have run.

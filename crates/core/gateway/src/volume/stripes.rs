@@ -20,6 +20,7 @@ pub struct Stripes {
     summaries: Vec<Option<Quiet>>,
     /// All vouch for a flush that has come by then, whatever has happened to them since.
     vouched_until: Option<Time>,
+    is_hurried: bool,
 }
 
 impl Stripes {
@@ -31,6 +32,13 @@ impl Stripes {
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Stream> {
         self.summaries.fill(None);
         self.streams.iter_mut()
+    }
+
+    /// A flush needs them all.
+    pub fn hurry(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.is_hurried, true) {
+            self.iter_mut().for_each(|stream| stream.hurry(cx));
+        }
     }
 
     pub fn end(self, cx: &mut Context) {
@@ -94,7 +102,12 @@ impl Stripes {
 impl FromIterator<Stream> for Stripes {
     fn from_iter<I: IntoIterator<Item = Stream>>(streams: I) -> Self {
         let streams = Vec::from_iter(streams);
-        Self { summaries: vec![None; streams.len()], streams, vouched_until: None }
+        Self {
+            summaries: vec![None; streams.len()],
+            streams,
+            vouched_until: None,
+            is_hurried: false,
+        }
     }
 }
 

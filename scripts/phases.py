@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 import time
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Self
 
 INTERVAL_S = 0.1
 WARMUP_S = 1
@@ -42,7 +42,8 @@ class Commits:
         """`bench` is its command, with the volumes and the shape. This returns once it is measuring."""
         timing = [f"--rate={rate}", f"--duration={seconds * 1000:.0f}ms", f"--warmup={WARMUP_S}s"]
         series = ["--json", "--histograms", f"--interval={INTERVAL_S * 1000:.0f}ms"]
-        self.answer, self.phases = tempfile.TemporaryFile(), list[Phase]()
+        self.answer = tempfile.TemporaryFile()  # noqa: SIM115 (`__exit__` closes it)
+        self.phases: list[Phase] = []
         command = [*bench, "--force", "--no-fill", *timing, *series]
         self.process = subprocess.Popen(command, stdout=self.answer, stderr=subprocess.PIPE, text=True)
         assert self.process.stderr
@@ -52,7 +53,7 @@ class Commits:
             time.sleep(0.01)
         time.sleep(WARMUP_S)
 
-    def __enter__(self) -> "Commits":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, failure: object, *_: object) -> None:

@@ -74,8 +74,12 @@ impl Delays {
         self.calm += (if is_known { self.recent } else { took } - self.calm) / over;
     }
 
+    fn are_recent(&self, now: Time) -> bool {
+        self.count > 0.0 && now - self.last_at < STALE_AFTER
+    }
+
     fn exceed(&self, now: Time, times_calm: f32) -> bool {
-        now - self.last_at < STALE_AFTER && self.recent > self.calm * times_calm
+        self.are_recent(now) && self.recent > self.calm * times_calm
     }
 }
 
@@ -96,6 +100,10 @@ impl Steering {
 
     pub fn note_fetch(&mut self, now: Time, took: Duration) {
         self.fetches.note(now, took, self.beside(now));
+    }
+
+    pub fn has_commits(&self, now: Time) -> bool {
+        self.commits.are_recent(now)
     }
 
     /// For work that wants a turn now.

@@ -27,7 +27,9 @@ import hosting_stories  # noqa: F401
 import limp_stories  # noqa: F401
 import map_stories  # noqa: F401
 import mistake_stories  # noqa: F401
+import overload_stories  # noqa: F401
 import ownership_stories  # noqa: F401
+import pool_stories  # noqa: F401
 import redial_stories  # noqa: F401
 import refusal_stories  # noqa: F401
 import space_stories  # noqa: F401
@@ -63,6 +65,7 @@ def arguments():
     parser.add_argument("--drive-kind", choices=["sim", "file"], default="sim", help="a file takes no faults")
     parser.add_argument("--tears", choices=["dirtily", "cleanly"], default="dirtily", help="as declared, and in cuts")
     parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
+    parser.add_argument("--pool", metavar="NAME=FLUSH_TIME", help="as many servers again, in a second pool")
     parser.add_argument(
         "--rebuild-grace", default="10m", help="a few seconds mixes rebuilds into every story"
     )
@@ -156,6 +159,7 @@ def deal(world, options):
 def run(world, options):
     world.admit_guests()
     if not options.light_load:
+        world.pools = ["default", options.pool.split("=")[0]] if options.pool else []
         world.admit_tenants(options.snapshots, options.scattered_mib)
     is_wanted = not (options.once or options.light_load or options.end_in_loss)  # A lost block stops its backups.
     for _ in range(is_wanted if options.keepers is None else options.keepers):
@@ -192,6 +196,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="check-", dir=options.dir))
     shape = ["--racks", options.racks, "--servers-per-rack", options.servers]
     shape += ["--drives-per-server", options.drives, "--gateways", 3]
+    shape += ["--pool", options.pool] if options.pool else []
     network = Network(options.racks) if options.partitions else None
     shape += network.options() if network else []
     drives = ["--drive-size", options.drive_size, *["--sim-latency", options.flush_time] * (options.drive_kind == "sim")]

@@ -52,6 +52,7 @@ mod standbys;
 mod status;
 mod suggestions;
 mod tenures;
+mod tiers;
 mod tiny_groups;
 mod trash;
 mod unfinished;

@@ -101,3 +101,35 @@ These were read before they were merged.
 
 That run changed two checks itself, and nobody else has read them. The independent check's keeper now ends a snapshot's export after a backup that it may have killed, and a known bug's script holds that case.
 The script `survivor-is-offered-after-the-intact-copy-returns` said `KEPT` in three runs of three after [its fix](bug-write-before-the-last-is-not-repaired.md), and a test in the simulator has replaced it.
+
+## The rest, up to 7744b099c
+
+Another model run, which wrote none of them, read every hunk since 529e93bd that removed a line of a test, a harness or a planted bug. It judged by reading. These are the changes that the tables above lack.
+
+| Change | Verdict |
+|---|---|
+| `a_large_fleet_is_filled_evenly` has drives of 15 TB | As strict. Its assertions are the same, and those are the drives that it stands for. `one_volume_can_take_most_of_a_pools_room` covers the small ones. |
+| `a_large_cluster_gives_fewer_groups…` expects 32 for 4 TiB, and makes that volume first | As strict: the counts are still exact. The order matters, since the first volume overcommits the drives, and so turns the rule of a quarter off. No test gives the counts in the old order. |
+| `without_measurements` is recursive | As strict. The only nested field that it now drops is a tier's `room_bytes`, which is measured. `charged_bytes` and `quota_bytes` are still compared. |
+| `check-api` suppresses `too_slow` | As strict. That check times the making of examples, and no answer. |
+| A deposed guest's refused read is no longer given to the checker | As strict for data, as was found above. Such a read stays unanswered in the history, so it constrains nothing. Its writes are recorded as before. |
+| The keeper detaches a snapshot after backing it up | **Weaker.** It does so after every such backup, and not only after one that it killed. So the independent check would no longer notice a finished backup that left its export. The known bug's script would, but only with `CONTROL=1`. Mended: it detaches only after a backup that it has interrupted. |
+| `survivor-is-offered-after-the-intact-copy-returns`, deleted | As strict. The simulator's test asserts that no survivor is offered, and the script depended on timing. |
+| The simulator has a new excuse, `Misdeclared` | As strict for every old seed. It needs a dirty cut of a drive that is declared clean, which no seed below a billion has. It excuses a wait, and never data. |
+| `nor_is_a_lone_one…` does not check the advice on drives with shadows | As strict: its old seeds keep the check, and trusting that survivor must still lose nothing. |
+| Two stories of doubts keep to drives with seals | As strict. Those are their old seeds. |
+| The auditor keeps sent writes by epoch, and dates a claim by its change | As strict. A write that is sent again is noted again, and an epoch without changes gives the old config. |
+| Each gateway's last guest in the overload tests is a visitor, and goodput counts blocks | As strict. The limits and the offered rate are the same, and two limits are new. |
+| The model of shadows counts `ShadowWaitsForEarlierBatches` among the rules that cost a write | Stricter: it has three places, four batches and one more rule. |
+| The quick checks leave out the torture, the overloads and five long searches | As strict for `scripts/test`, which runs them all. |
+| `stale-report-passes-for-fresh` and `summary-vouches-for-ever` need some earlier word | Stricter: each is a smaller mistake than it was. |
+| `shadow-passes-an-earlier-batch` names a directed test | As strict for that bug. |
+| The other planted bugs whose text changed | Each makes the same mistake in the moved code. |
+
+## Since 7744b099c
+
+The same run read these as they landed.
+
+| Change | Verdict |
+|---|---|
+| `a_slow_machine_stays_through_jitter` cuts a stop and its queue off at 70 ms | **Weaker,** and changed after it had failed. The slow machine's backlog now vanishes at that moment, so the fault is milder. Accepted: the old fault was a silence of 80 ms, and [the protocol](../docs/design/protocol.md) bears 75. |

@@ -65,7 +65,9 @@ class Keeper(Tenant):
         limit, through = ["--timeout", self.random.choice(["20ms", "200ms", "1s", "3s"])] * timeout, []
         if self.random.random() < 0.4:
             limit, through = [], ["timeout", "--foreground", "-s", "KILL", f"{0.01 + self.random.random() ** 3:.3f}"]
-        if not (result := self.cluster.run(*words, *limit, through=through)).returncode:
+        result = self.cluster.run(*words, *limit, through=through)
+        self.has_repeated = bool(result.returncode)
+        if not self.has_repeated:
             return result
         self.world.reached["commands repeated"] += 1
         return self.cluster.insist(*words, *QUICKLY * timeout, done=done, repeated=True)
@@ -141,7 +143,8 @@ class Keeper(Tenant):
         snapshot = self.snapshots[-1]
         settings = self.settings(snapshot.split("@")[0])
         self.backups.append(Backup(self.store, self.create_backup(snapshot), snapshot, settings))
-        self.cluster.insist("volume", "detach", snapshot, *QUICKLY)  # known-bugs/backups/killed-backup-leaves-its-export
+        if self.has_repeated:  # known-bugs/backups/killed-backup-leaves-its-export
+            self.cluster.insist("volume", "detach", snapshot, *QUICKLY)
 
     def restore(self, backup: Backup | None = None) -> None:
         if not self.backups:

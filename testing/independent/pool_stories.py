@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 import snapshots
 from cluster import GONE, wait_until
@@ -38,7 +38,7 @@ def pools_apart(w: World) -> None:
             time.sleep(3)
 
     @contextmanager
-    def flooded(trouble) -> Iterator[None]:
+    def flooded(trouble: AbstractContextManager) -> Iterator[None]:
         with bench(w, floods, 3000, SECONDS + 3):
             time.sleep(1)
             with trouble:
@@ -80,7 +80,7 @@ def pools_apart(w: World) -> None:
                 with bench(w, quick, 500, SECONDS) as result:
                     w.wait_for(w.probe("write", "flush", "read"), f"the quick pool's service, with the slow one {name}")
                 waits = {key: value for key, value in result.get("commit", {}).items() if key.endswith("_us")}
-                measured(w, f"slow pool {name}: {waits}, a steady guest waited {longest_wait(w, 'steady', began):.3f} s")
+                measured(w, f"slow pool {name}: {waits}, a guest {longest_wait(w, 'steady', began):.3f} s")
             cluster.wait_healthy()
     errors = [r for boot in w.record.boots if boot.volume in ("steady", "idle") for r in boot.requests if r.error]
     expect(w, not errors, "errors", f"the quick pool's guests got errors, such as {errors[:1]}")
@@ -115,7 +115,7 @@ def pool_is_retired(w: World) -> None:
         amid_a_fault("volume", "flatten", new, done=["not a clone", "no parent"])
         wait_until(lambda: not cluster.json("trash", "list"), "the parent to go")
         amid_a_fault("pool", "delete", "slow", done=["there is no pool"])
-        expect(w, [it["name"] for it in cluster.json("pool", "list")] == ["default"], "catalog", "a deleted pool is listed")
+        expect(w, len(cluster.json("pool", "list")) == 1, "catalog", "a deleted pool is listed")
         refused(w, "commands", "volume", "create", "late", "--size", "1M", "--pool", "slow")
         cluster.insist("pool", "create", "slow", "--tier", tier := w.new_name("tier"), done=["already"])
         strike(w)

@@ -133,3 +133,4 @@ The same run read these as they landed.
 | Change | Verdict |
 |---|---|
 | `a_slow_machine_stays_through_jitter` cuts a stop and its queue off at 70 ms | **Weaker,** and changed after it had failed. The slow machine's backlog now vanishes at that moment, so the fault is milder. Accepted: the old fault was a silence of 80 ms, and [the protocol](../docs/design/protocol.md) bears 75. |
+| `bench-overload` does not count "moved copy dropped" as an upset | As strict. Only a move whose new copy is counted gives that event, and release 3 had none for it. Slow, absent and excused copies, takeovers and probations still fail the check. It never forbade moves. |

@@ -42,6 +42,7 @@ class Keeper(Tenant):
         self.folder, self.backups = self.cluster.folder.parent / name, []
         self.store, self.scheduled_store = (f"file://{self.folder}/{it}" for it in ("by-hand", "scheduled"))
         self.second_exists = [f'"{self.second}" already exists']  # And not only its unfinished forerunner.
+        self.has_repeated = False  # The last command that it hurried.
         self.folder.mkdir()
         self.cluster.insist("volume", "set", name, "--label", f"keeper={name}")
 

@@ -15,7 +15,7 @@ from upkeep_stories import strike
 from workload import MIB, Shape
 from world import World
 
-TWO_POOLS = dict(pool="slow=2ms", flush_time="50us", light_load=True)
+TWO_POOLS = {"pool": "slow=2ms", "flush_time": "50us", "light_load": True}
 SECONDS = 6
 
 

@@ -35,3 +35,8 @@ In all those runs, one of about 2,300 jobs on real processes failed by chance.
 **The aim was 15 minutes once built, and it takes 17.** The real processes need 15.5 minutes of their sixteen places, and the computing ends a minute later.
 Several planted bugs on clusters are caught by a timeout of 180 s, and a few in the simulator only after hundreds of seeds. Directed tests would shorten both.
 The benchmarks start together, and then hold about 50 GB of shared memory on 32 cores.
+
+## Merging several changes to the cores
+
+Eight lines of work once shared 32 cores, and each ran only the quick checks, which leave out the searches. Together they failed five simulator tests, too late to mend. Traced one by one, those took under 20 minutes each.
+Four were faults of the product, and one of its test. So run the searches on a core's change before it is merged, and have few such changes in flight. A mend of a rare path leaves the other seeds as they were.

@@ -2,6 +2,66 @@
 
 One table for each run at full size. [The questions](questions-for-release-4.md) were written first.
 
+## Release 4, as 20 pools on 300 machines
+
+**Offered 1,873,000 commits a second, it carried 1,306,000, which is 68% of the bare program's 1,915,000.** No answer was wrong. **A cut of the whole site was not over 50 s after the power's return,** because the managers were saturated.
+
+The build was daaf57ee8. Each machine had 6 cores, one server of three shards, and one gateway. Each pool had a server in each of 15 racks. Drives were simulated, in memory. This is one run, and triples are the median machine, the one at 90%, and the last.
+
+**Our own mistake spoiled the start.** We gave the creating of volumes 300 s, and at that limit the processes of 80 servers and one manager were killed. We started them again 100 s before the load.
+So 6,699 groups were degraded and 327 not serving, that manager was not ready, and 19 gateways lacked some volumes and made no load. The limp and the rack's cut were left out, for want of time.
+
+| Phase | The limit, `bare_commits` | Holdfast |
+|---|--:|--:|
+| Groups founded, and volumes created and attached, s | Not counted | 76 for the first machine. After 290, a quarter had not finished. |
+| Clients opened, s | Under 1 | 3.0 / 3.1 / 3.3 |
+| Carried each second | 1,915,000 | **1,306,000** |
+| p50, ms | 49 / 1,507 / 5,458 | 283 / 5,210 / 7,930 |
+| p99, ms | 643 / 2,957 / 7,723 | 23,069 / 27,525 / 28,443 |
+| The longest request, s | | 32 |
+| Changes proposed | None needed | 9,142, of which 6,623 counted a copy again or handed a lead back |
+| `verify` guests with no write | | 32 |
+
+| Each machine, in cores | The limit | Holdfast |
+|---|--:|--:|
+| The server | 0.45 / 0.53 / 0.59, for everything | 1.75 / 2.02 / 2.25 |
+| Its waits for a core | 0.20 / 0.27 / 0.34 | 0.67 / 0.76 / 0.82 |
+| The gateway | | 0.49 / 0.59 / 0.74 |
+| The generator | | 0.36 / 0.42 / 0.48 |
+| All that was busy, with the tunnels | 1.9 / 2.1 / 2.5 | 3.6 / 4.2 / 4.5 |
+| Taken by the host | 1.5 / 3.0 / 4.2 | 0.7 / 2.9 / 4.4 |
+| On disk | None | None |
+| Packets sent each second; MB | 28,100; 82 | 27,500; 71 |
+| A manager | | **1.0**, and as much without load |
+
+- **The machines mostly waited.** The slowest commits spent 53% of their time in the gateway's line, and 36% in failovers.
+- **The last were whole pools.** Four carried over 90% of their share, and three under 30%. Hosts took hardly more cores from those three on average, so we suspect single starved servers, which the saturated managers were slow to leave out.
+- **The managers' deciding thread was full throughout,** and its profile is flat. After the site's cut two of them did not answer, the third had not caught up with etcd, and 15,000 groups waited for one.
+  Only 27 machines had written their records when we stopped, so nothing was read back after that cut.
+
+### Two such pools, on 30 machines
+
+This was the rehearsal, with a build from before [the gates allowed for late machines](late-machines.md). Its managers took a quarter of a core.
+
+| | The bare program | Holdfast |
+|---|--:|--:|
+| Carried of 200,000 a second, which is each server's full share | All | **198,700** |
+| The median machine's p50; p99, ms | 16; 150 | 96; 377 |
+| p99 of all commits, ms | | 2,998 |
+| The most in any second, after an outage | | 421,000 |
+
+The faults were staged at 140,000 a second. No promise was broken in 293,000 judged requests, while the cuts dropped 715 writes, tore 284 and left 363 unreadable.
+
+| | Commits a second | p50, ms | p99, s |
+|---|--:|--:|--:|
+| Calm | 137,900 | 104 | 12.5 |
+| A server limps | 139,400 | 92 | 13.6 |
+| A rack is dark | 140,500 | 64 | 5.3 |
+| The site has returned, without 3 of 360 drives | 198,100 | 89 | 32.5 |
+
+Commits flowed again 1 s after the return. It took 31 s until 99% of the volumes had no request older than a second, and 43 s for all. Two groups had lost two drives, and needed `trust-survivor`.
+After a second cut, of gateways and guests too, half of the gateways served within 5.5 s, and all within 12.9. One of the 30 `verify` guests ended early in that step, and the script lost its message. It now keeps it.
+
 ## Release 4, with the funnel, shared packets, shared word and pools
 
 **Offered 2 million commits a second, 300 servers in one pool went on serving.** All 300 generators finished, and carried 240,000 a second, which is 69% of the bare program's most. No answer was wrong.

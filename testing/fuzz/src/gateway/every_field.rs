@@ -341,6 +341,7 @@ fn of_a_report_with(it: Intruder, step: Move) {
             unreached: vec![holdfast_map::ServerId(1)],
             traffic,
             sequel: holdfast_wire::control::Sequel { number: 1, follows: Some(1) }.into(),
+            backlog: holdfast_wire::control::Backlog::Standing.into(),
         };
         // What one report says is shown only until the next.
         it.check_manager();

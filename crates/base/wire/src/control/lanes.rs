@@ -89,6 +89,17 @@ pub struct LaneReport {
     pub unreached: Vec<holdfast_map::ServerId>,
     pub traffic: Traffic,
     pub sequel: Since<4, super::Sequel>,
+    pub backlog: Since<4, Backlog>,
+}
+
+/// Whether a lane has had more to send in the last second than the way to most servers carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Backlog {
+    /// It has sent nothing.
+    #[default]
+    Unknown,
+    Clear,
+    Standing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

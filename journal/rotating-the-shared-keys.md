@@ -34,3 +34,9 @@ After the first rotation, each revocation sends all grants again. None of this w
 Managers now take up a new certificate too, where they used to notice only new authorities.
 
 **The cost** is two rounds of restarts of etcd's members. Nothing checks that an operator has made them: `credential revoke` only says that they are due.
+
+## What is left
+
+- A rotation in the middle of a flattening is tested only in the gateway, against scripted groups (`a_flattening_starts_over_when_the_key`). The simulator never rotates a key, and the change was not modelled.
+- A stream that was opened with a permit of the old key stays open until its group's next epoch.
+- Nobody else has tried to break either rotation, and the guide's steps for etcd have not been run on packaged machines.

@@ -49,3 +49,8 @@ And a bar on whoever follows a redial's goodbye would pass both tests, but not i
 | After `trust-survivor` a block [reads as older data](bug-sealed-doubts-are-given-up.md#what-is-left) | Three or more: the write and its seals rot on each drive. | Not built. If its record has rotted too, nothing says which block it was. `accept-loss --distrust-survivors` already gives errors instead, for the whole group. |
 | [An unlisted delete is undone](reconciling-after-a-loss.md) | Three or more: a copy misses the delete, the others are lost, and so is etcd. | Not built. To infer a delete from the lack of a record once erased a live volume. |
 | A client that comes without the managers [does not stop a late forced delete](bug-late-purge-of-an-attached-volume.md) | Two: the gateway is cut off, and a forced delete arrives after its caller has given up. | Not built. Either the client waits for the managers, and no guest or tool can start on an attached volume while they are away (L6), or force waits for the gateway, which is what force is there to avoid (C11). A time limit on the call does not bind a swap that is already on its way to etcd. |
+
+## What is left
+
+Nobody else has tried to break these fixes. The simulator does not make a manager wait for the others' marks, so only real clusters test that, and `status` does not name the wait.
+For `trust-survivor`, a recovery could keep a frame whose record is whole, with markers for its data. That changes [the seals' fourth rule](sealing-the-last-write.md#the-rules), so it needs the model first.

@@ -19,6 +19,8 @@ Of the 21, 9 are fixed, 7 cannot be told from a harmless history, and 5 are open
 
 For the stale manager we first meant to have each drive wait for most managers' answers to its claim. But a manager that has yet to read the map does not know that drive's groups, and answers with no marks.
 
+The simulator's managers keep their marks, so they no longer confirm an empty map. The planted bug `empty-map-confirms-the-next` needs that, and is now caught only by its directed test, whose managers have none.
+
 Promise K12 had been loosened, so that `backup run --label` took a whole set if one member had the label. The run now fails for such a set. To back up only the labelled member would mix instants.
 
 ## No design can tell

@@ -201,7 +201,9 @@ impl Manager {
         let Some(group) = self.map.groups.get(&group) else { return };
         // When a rack is out, a fifth of all reports are of groups that can spare no member.
         let can_spare_one = group.counted().count() >= COPIES;
-        let members = group.members.iter().map(|it| it.drive).filter(|_| can_spare_one);
+        let members = group.members.iter().map(|it| it.drive).filter(|&it| {
+            can_spare_one || erasure::is_new_copy_with_a_delta(self.view(now), group, it)
+        });
         let mut drives = members.chain(group.member(reporter).is_none().then_some(reporter));
         if drives.any(|drive| erasure::awaits_verification(self.view(now), group, drive)) {
             self.order_verification(group.id);

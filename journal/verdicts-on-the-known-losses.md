@@ -35,9 +35,7 @@ Each of these has a harmless twin that leaves the same behind. A refusal would h
 | [A guest runs with stale pages while both gateways are away](bug-stale-guest-runs-on.md#what-is-left) | None is needed: no process of ours runs, and QEMU asks nobody. | Every read during a migration waits for a whole pass over the guest's memory. |
 | Every drive goes back within the marks' window, and the gateway has gone | The write never came. | Each commit waits for the managers, against L6. They can go back too. |
 | A woken original, once the map has lost its clone's start | There was no clone. Nobody who answers has heard of one. | No rebuilt map, and no group without managers, can ever serve. |
-| A clone from release 2, on a disk with no name, starts before its original | The original itself, if the address is the same too | Every drive of release 2 needs `adopt --newest`, which is then a guess too. |
-
-The last is now noticed if its address differs (`a_drive_that_leaves_release_2_at_another_address`). That was rejected before, since it stops a cluster that is readdressed in the same step. The guide has each cluster pass through release 3, so it bears only on drives that were off then.
+| A clone from release 2, on a disk with no name, starts before its original | The original itself, which may have a new address | Every drive of release 2 needs `adopt --newest`, which is then a guess too. Refusing only those at another address was tried (4b1a0f49a). Release 2's own stored cluster then did not open. |
 
 For the clients over TCP we also weighed a process that holds their sockets across a gateway's kill. It would not cover a reboot or a broken connection.
 And a bar on whoever follows a redial's goodbye would pass both tests, but not if the second client is killed, and it would keep every guest that has outlived a restart from booting again.
@@ -46,7 +44,7 @@ And a bar on whoever follows a redial's goodbye would pass both tests, but not i
 
 | Bug | Faults | What was tried, and why it stays |
 |---|---|---|
-| A merge does not wait for an old copy | Three: a copy is out and lacks room, and one block rots on both others. | It now waits for a drive that cannot be opened, until that is drained (`merges_wait_for_a_drive_that_cannot_be_opened`). The same wait for a running copy without room passed its test, and was taken out again. That copy needs the merge in order to catch up, and there is no witness, so every later write would stay on two drives until a volume was deleted. The same two rots would then lose more. |
+| A merge does not wait for an old copy | Three: a copy is out and lacks room, and one block rots on both others. | A wait for a drive that cannot be opened was tried (4b1a0f49a), and taken out: a destroyed drive then stopped merges, and a rebuild that needed their room, until it was drained. The same wait for a running copy without room passed its test, and was taken out again. That copy needs the merge in order to catch up, and there is no witness, so every later write would stay on two drives until a volume was deleted. The same two rots would then lose more. |
 | The last disk to stop cannot bear [the mark](bug-stale-guest-has-several-disks.md) | Two, on a host with two gateways: a restart, and later a kill during the stops. It was one. | Each disk is now marked as soon as logging begins, and a lost disk has a mark that says both. So a kill now holds an idle guest's destination too. A disk that has been idle since it redialled is left out: its guest may be paused, its rings would then never stop, and every such migration would be held. Watching the guest's memory tells too late. |
 | After `trust-survivor` a block [reads as older data](bug-sealed-doubts-are-given-up.md#what-is-left) | Three or more: the write and its seals rot on each drive. | Not built. If its record has rotted too, nothing says which block it was. `accept-loss --distrust-survivors` already gives errors instead, for the whole group. |
 | [An unlisted delete is undone](reconciling-after-a-loss.md) | Three or more: a copy misses the delete, the others are lost, and so is etcd. | Not built. To infer a delete from the lack of a record once erased a live volume. |

@@ -102,7 +102,7 @@ pub fn review<'a>(
     } else if waits_in_vain(view, group) {
         next.tail_given_up_on.extend(loss::awaited_for_tail(view, group));
     }
-    next.has_no_old_copy = has_no_old_copy(view, config, group);
+    next.has_no_old_copy = has_no_old_copy(view, config, group, &next.members);
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
     next.on_probation = limps::on_probation(view, &next);
@@ -172,7 +172,7 @@ fn has_new_drive_in_its_slot(view: View, drive: DriveId) -> bool {
 }
 
 /// A change of the record pauses the group, so this is first said when some work is waiting for it.
-fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord) -> bool {
+fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord, next: &[Member]) -> bool {
     let is_gone = |drive| {
         let is_long_away = !view.is_up(drive) && view.absent_for(drive) >= config.rebuild_grace;
         erasure::is_given_up(view, drive)
@@ -181,13 +181,23 @@ fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord) -> bool {
                     || view.map.notices.drained_while_away.contains(&drive))
                 && view.opening_anywhere(drive).is_none())
     };
+    // It may return after all, so merges wait for its rebuild, unless that needs the room which they free.
+    // It stays a member, so they make no loss final.
+    let is_being_filled = |it: &Member| {
+        !it.was_counted && view.is_up(it.drive) && view.headroom(it.drive) == Headroom::Enough
+    };
+    let seems_gone = |drive| {
+        matches!(view.condition(drive), DriveCondition::Failed | DriveCondition::Replaced)
+            && !loss::restart_may_cure(view, drive)
+            && (group.has_no_old_copy || !next.iter().any(is_being_filled))
+    };
     // Without a witness it is the only third copy, and it cannot catch up until a merge has made room.
     let awaits_room = |drive| {
         group.witnesses.is_empty() && view.is_up(drive) && view.headroom(drive) != Headroom::Enough
     };
     let mut old = group.members.iter().filter(|it| it.was_counted && it.counted_since.is_none());
     group.relies_on_uncounted()
-        && old.all(|it| is_gone(it.drive) || awaits_room(it.drive))
+        && old.all(|it| is_gone(it.drive) || seems_gone(it.drive) || awaits_room(it.drive))
         && (group.has_no_old_copy || has_work_waiting(view, group))
 }
 

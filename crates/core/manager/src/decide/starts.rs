@@ -70,13 +70,9 @@ fn standing(view: View, known: &DriveRecord, said: &Enrolment) -> Standing {
     };
     let mut groups = view.map.groups_listing(said.drive).map(|id| &view.map.groups[&id]);
     // Two that start together can count the same start. A neighbour's start can change only the address.
-    // Release 2 recorded no footing, so only the address can show a clone that has its original's names.
-    let is_leaving_release_2 =
-        known.medium.is_some() && known.starter.footing.is_none() && said.starter.footing.is_some();
-    let has_moved = known.address.ip() != said.address.ip();
     let was_elsewhere = known.medium.is_some_and(|it| !it.is(said.medium))
         || known.starter.differs_from(*said.starter)
-        || (has_moved && (said.starts < known.starts || is_leaving_release_2));
+        || (said.starts < known.starts && known.address.ip() != said.address.ip());
     let makes_way = match *said.past {
         Past::VouchedFor => false,
         Past::Recorded => was_elsewhere,

@@ -167,26 +167,16 @@ fn known_bug_a_woken_original_is_current_once_the_map_has_lost_its_clones_start(
 }
 
 /// Release 2 recorded no footing, and the names of its medium were copied with the disk.
-fn standing_on_leaving_release_2(host: u8) -> Standing {
+#[test]
+#[should_panic(expected = "the clone is believed")]
+fn known_bug_a_clone_from_release_2_is_believed_if_it_is_upgraded_first() {
     let mut world = World::healthy(3, 3, 1);
     world.servers.iter_mut().for_each(|it| it.up = false);
     world.run(5);
     let clone = &mut world.servers[0];
-    (clone.up, clone.host) = (true, host);
-    let bay = &mut clone.bays[0];
-    (bay.starter, bay.known_starts, bay.past) = (starter(2, None), None, Past::Recorded);
+    (clone.up, clone.bays[0].starter, clone.bays[0].known_starts) = (true, starter(2, None), None);
+    clone.bays[0].past = Past::Recorded;
     world.run(2);
     assert!(world.servers[0].bays[0].known_starts.is_some());
-    world.servers[0].bays[0].standing
-}
-
-#[test]
-fn a_drive_that_leaves_release_2_at_another_address_may_be_a_clone() {
-    assert_eq!(standing_on_leaving_release_2(2), Standing::OriginalIsNeeded);
-}
-
-#[test]
-#[should_panic(expected = "the clone is believed")]
-fn known_bug_a_clone_from_release_2_is_believed_at_its_originals_address() {
-    assert_ne!(standing_on_leaving_release_2(1), Standing::Clear, "the clone is believed");
+    assert_ne!(world.servers[0].bays[0].standing, Standing::Clear, "the clone is believed");
 }

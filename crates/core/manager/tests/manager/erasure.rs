@@ -231,24 +231,6 @@ fn merges_wait_for_a_drive_that_has_failed_in_its_recovery_while_its_copy_is_reb
 }
 
 #[test]
-fn merges_wait_for_a_drive_that_cannot_be_opened_until_it_is_drained_even_with_no_room_to_rebuild()
-{
-    let mut world = World::healthy(3, 3, 1);
-    let id = world.volume(0, create("db", 1 << 30, 1)).groups[0];
-    world.script.merges_wait = true;
-    run(&mut world, [take("db@a"), take("db@b"), delete("db@a")]);
-    let bay = &mut world.servers[2].bays[0];
-    (bay.state, bay.is_open) = (DriveState::Failed("its reads fail".into()), false);
-    world.run(GRACE_S + 20);
-    assert!(!world.groups()[id.0 as usize].may_merge());
-    assert_says(&world.status(0), "is out");
-    let place = Place { kind: PlaceKind::Server, name: "server2".to_owned() };
-    run(&mut world, [Request::Drain { place: place.clone() }, Request::Drain { place }]);
-    world.run(GRACE_S + 20);
-    assert!(world.groups()[id.0 as usize].may_merge());
-}
-
-#[test]
 fn merges_wait_for_an_old_copy_until_it_is_given_up() {
     let mut world = World::healthy(4, 8, 1);
     let (id, away) = drop_a_copy_before_a_merge(&mut world);

@@ -38,7 +38,7 @@ class Phase:
 class Commits:
     """A run of `holdfast bench`, which checks every answer and at the end reads everything back."""
 
-    def __init__(self, bench: list[Any], rate: int, seconds: float) -> None:
+    def __init__(self, bench: list[Any], volumes: int, rate: int, seconds: float) -> None:
         """`bench` is its command, with the volumes and the shape. This returns once it is measuring."""
         timing = [f"--rate={rate}", f"--duration={seconds * 1000:.0f}ms", f"--warmup={WARMUP_S}s"]
         series = ["--json", "--histograms", f"--interval={INTERVAL_S * 1000:.0f}ms"]
@@ -48,8 +48,8 @@ class Commits:
         self.process = subprocess.Popen(command, stdout=self.answer, stderr=subprocess.PIPE, text=True)
         assert self.process.stderr
         self.said = next((it for it in self.process.stderr if "running for" in it or "holdfast:" in it), "")
-        # It connects to every volume first, and then starts its threads.
-        while self.process.poll() is None and len(os.listdir(f"/proc/{self.process.pid}/task")) < 2:
+        # It connects to every volume first, and has a few other files open.
+        while self.process.poll() is None and len(os.listdir(f"/proc/{self.process.pid}/fd")) < volumes + 3:
             time.sleep(0.01)
         time.sleep(WARMUP_S)
 

@@ -144,9 +144,8 @@ fn a_group_stops_for_newer_saved_writes_and_can_go_on_without_them() -> Result<(
 fn a_gateways_receipts_outlast_its_reloads() -> Result<()> {
     let (mut cluster, _disk) = imaged(|cluster, _| {
         for _ in 0..2 {
-            let mut probe = open(cluster, "db")?;
-            cluster.reload(&["gateway1"])?;
-            eventually("the reload", || Ok(probe.read(0, BLOCK as u32).err()))?;
+            let uri = cluster.run("volume uri db")?.trim().parse()?;
+            await_reload(&uri, || cluster.reload(&["gateway1"]))?;
         }
         cluster.cut_servers(1)
     })?;

@@ -48,6 +48,11 @@ impl Lane {
         self.clients.values().any(|it| (it.volume, it.origin) == (volume, Origin::Local(guest)))
     }
 
+    /// Whether it has the volume's present attachment open, by the notes that outlive a process.
+    pub fn has_open(&self, volume: VolumeId, guest: GuestId) -> bool {
+        self.attachment(volume).is_some_and(|id| self.notes.bound(&self.cx, id, guest).is_some())
+    }
+
     /// Whether it has been admitted, and has not lost its disk since.
     pub fn has_disk(&self, id: ClientId) -> bool {
         let attachment = self.clients.get(&id).and_then(|it| self.attachments.get(&it.volume));

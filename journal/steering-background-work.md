@@ -36,6 +36,7 @@ and received about 110 MiB/s beside its commits, and even the typical commit too
 
 A shard keeps two means of the small writes that it leads: of the last 32, and of those while it did no background work. It does the same for its fetches, since a server that has just returned leads nothing.
 Every 10 ms it makes all its drives' work 15% slower if either is late, and otherwise 5% faster. The speed stays between a quarter of the old rate and four times it.
+A merge on a shard that leads no commits keeps the old rate.
 At the slowest, the calm mean creeps up to what is seen, so that a lasting rise in guests' load does not hold a rebuild there.
 
 ## What it gained, and cost
@@ -56,6 +57,21 @@ The tighter setting averaged about the slowest rate, so we could not tell it fro
 
 We expected a return to gain most, because three drives share a thread there. It gained nothing. Its catch-up lasts half a second, and the end of a maintenance, which has even less to fetch, has the same waits.
 
+## Ten times the volumes, and slower drives
+
+Three runs of the row `rack`, with steering. The cells have the median and the range, in ms. The runs of 75f44bde beside them ran out of time, and gave no figures.
+
+| | 480 volumes | Flushes of 500 µs |
+|---|--:|--:|
+| Calm p99 | 1.5 (1.5–1.7) | 3.7 (3.2–8.1) |
+| Maintenance begins: p99; longest | 36 (7.9–55); 56 (23–103) | 9.2 (6.6–12); 18 (14–24) |
+| It ends: p99; longest | 7.2 (7.0–8.3); 15 (14–17) | 33 (15–40); 48 (25–69) |
+| The cut: longest | 246 (240–293) | 238 (233–360) |
+| The return: p99; longest | 6.7 (6.3–19); 19 (17–41) | 27 (20–52); 60 (36–84) |
+| Half, 90% and all of the groups whole again, in s | 0.9, 1.1, 1.3 | 1.0, 1.2, 1.4 |
+
+So a handover and a cut both still grow with the number of streams.
+
 ## What is left
 
 - A return's p99 is five to ten times calm. All 108 groups are invited, counted and handed back within half a second, and we guess that those bursts are the cause. It has not been traced.
@@ -64,4 +80,4 @@ We expected a return to gain most, because three drives share a thread there. It
 - A group already takes all its drive's slots until it runs out of objects, so nothing was added to finish groups in turn. Across a shard's drives they still overlap.
 - Deleting a snapshot still moves its data.
 - The cut is 25 ms over its aim. The witness is not prepared during the silence.
-- The table has not been timed with 500 µs flushes, or with ten times the volumes.
+- Only the row `rack` has been timed with slower drives or more volumes.

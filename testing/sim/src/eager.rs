@@ -146,7 +146,8 @@ impl World<'_> {
         let remains = Remains::of(self);
         for (drive, write @ (_, object, index, _)) in self.needless_losses(&remains) {
             let offset = object.volume_block(index) * holdfast_checker::BLOCK;
-            let names = self.disks.iter().filter(|it| it.info.id == object.volume);
+            let names =
+                self.disks.iter().filter(|it| it.info.id == self.mover.owner_of(object.volume));
             let is_named = names.map(|it| &it.info.name).any(|name| {
                 problem.what.starts_with(&format!("Volume {name} "))
                     && status

@@ -11,7 +11,7 @@ use std::fmt;
 
 use hmac::{Hmac, KeyInit, Mac};
 use holdfast_block::{GroupId, LayerId, Layers, OBJECT_BYTES, ObjectKey, VolumeId};
-use holdfast_format::Release;
+use holdfast_format::{Release, Since};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
@@ -112,12 +112,15 @@ pub struct Scope {
     pub copies_since: u64,
     /// The first start of the gateway's tenure. An earlier one may be a twin that is still running.
     pub tenure: u64,
+    /// Those of `layers` whose home is another body. They may be named in a read, but take no guest's write.
+    pub elsewhere: Since<4, Layers>,
 }
 
 impl Scope {
     pub fn covers(&self, object: ObjectKey, is_underlay: bool) -> bool {
         u64::from(object.index) * (OBJECT_BYTES as u64) < self.size_bytes
             && self.layers.contains(object.layer)
+            && (is_underlay || !self.elsewhere.contains(object.layer))
             && match object.layer {
                 LayerId(0) => is_underlay || self.parents.is_empty(),
                 _ => !is_underlay,
@@ -128,6 +131,12 @@ impl Scope {
     pub fn widen(&mut self, other: &Self) {
         self.size_bytes = self.size_bytes.max(other.size_bytes);
         self.layers = Layers::union([&self.layers, &other.layers].into_iter());
+        *self.elsewhere = Layers::union([&*self.elsewhere, &*other.elsewhere].into_iter());
+        for (own, other) in self.parents.iter_mut().zip(&other.parents) {
+            if other.volume > own.volume {
+                own.clone_from(other);
+            }
+        }
         self.underlay_shape = self.underlay_shape.max(other.underlay_shape);
         self.copies_since = self.copies_since.max(other.copies_since);
     }

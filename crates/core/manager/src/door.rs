@@ -185,6 +185,7 @@ fn vet_volume(mut report: VolumeReport) -> VolumeReport {
         is_writing: _,
         has_two_machines: _,
         // What the gateway may ask for with these depends on the record when the task edits it.
+        has_opened: _,
         vacated_below: _,
         left_jointly: _,
         parents: _,

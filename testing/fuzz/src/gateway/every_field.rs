@@ -314,6 +314,7 @@ fn of_a_report_with(it: Intruder, step: Move) {
             remote_clients: 0,
             serial: it.grants[&volume].attachments.serial,
             step: Some(step),
+            has_opened: Default::default(),
         };
         let (commit_p99, stalled_for) = (Some(Duration::ZERO), Some(Duration::ZERO));
         let busiest = vec![VolumeTraffic {

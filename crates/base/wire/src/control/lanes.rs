@@ -124,6 +124,8 @@ pub struct VolumeReport {
     pub step: Option<Move>,
     /// Two virtual machines have it open, so a migration within this host has yet to end.
     pub has_two_machines: Since<3, bool>,
+    /// The body that the volume is moving to, if the lane has an open stream to each of its groups.
+    pub has_opened: Since<4, Option<VolumeId>>,
 }
 
 /// How far a gateway has got in flattening a clone. Once true, each stays true whoever says it.

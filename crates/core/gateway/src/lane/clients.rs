@@ -24,7 +24,8 @@ impl Lane {
     /// The volume whose snapshot this export shows. `None` for anything but an export.
     pub fn origin(&self, export: VolumeId) -> Option<VolumeId> {
         let grant = self.attachments.get(&export)?.grant();
-        grant.backing.sources.first().filter(|_| grant.volume.is_export()).map(|it| it.volume)
+        let own = grant.backing.sources.first().filter(|_| grant.volume.is_export())?;
+        Some(grant.backing.origin.unwrap_or(own.volume))
     }
 
     /// Whether the volume's attachment has a name, and so a vhost-user socket of its own.

@@ -325,9 +325,9 @@ impl Primary {
         for write in self.volatile.drain(..count.min(self.volatile.len())) {
             match write.extent.object.layer {
                 LayerId(0) => self.durable.extend(blocks_of(&write)),
-                layer => {
-                    self.layered.extend(blocks_of(&write).map(|(at, it)| ((VOLUME, layer, at), it)))
-                }
+                layer => self.layered.extend(
+                    blocks_of(&write).map(|(at, it)| ((write.extent.object.volume, layer, at), it)),
+                ),
             }
             // The tests' parents have one run of data in an object at most.
             if write.proof.is_some() && write.number > 0 {

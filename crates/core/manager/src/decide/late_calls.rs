@@ -44,7 +44,7 @@ pub fn check_token_would_be_known(map: &Mirror, request: &Request) -> Result<(),
             "rollbacks of this volume have been made"
         }
         Request::Job(JobRequest::Begin { volume, job }) => {
-            return check_token_would_be_known(map, &job.main_step(volume));
+            return job.main_step(volume).map_or(Ok(()), |it| check_token_would_be_known(map, &it));
         }
         _ => return Ok(()),
     };
@@ -167,14 +167,18 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Job(JobRequest::Begin { volume, job: NewJob::Flatten { .. } }) => {
             of_volume(map, volume, &[Flattening, Attachment])
         }
-        Request::Job(JobRequest::Begin { volume, job }) => [
-            topics(view, &job.main_step(volume), edit),
-            of_volume(map, volume, &[Attachment, Release, Errand]),
-        ]
-        .concat(),
+        Request::Job(JobRequest::Begin { volume, job }) => match job.main_step(volume) {
+            Some(step) => {
+                [topics(view, &step, edit), of_volume(map, volume, &[Attachment, Release, Errand])]
+                    .concat()
+            }
+            None => of_volume(map, volume, &[Move]),
+        },
         // The same work may have been asked for again.
         Request::Job(JobRequest::Cancel { id }) => match JobId::parse(id) {
             Some(JobId::Drain(it) | JobId::Remove(it)) => map.duties_around(&it),
+            // Its id is never another move's.
+            Some(JobId::Volume(_, Aim::Move(_))) => Vec::new(),
             Some(JobId::Volume(id, Aim::Import)) => vec![Topic::Volume(id, Substance)],
             Some(JobId::Volume(id, _)) => {
                 [Flattening, Errand].map(|it| Topic::Volume(id, it)).into()

@@ -25,7 +25,7 @@ const STRIPE_BYTES: u64 = 128 << 30;
 
 /// And one for each such part of a drive, so that its share of any drive fits there. Not in a pool that is promised
 /// more than it has, whose volumes must stay thin anyway.
-const STRIPES_IN_A_DRIVE: u64 = 4;
+pub const STRIPES_IN_A_DRIVE: u64 = 4;
 /// A large volume's groups are chosen among this many times as many.
 const CHOICES: usize = 8;
 
@@ -56,6 +56,8 @@ pub struct Placer<'a> {
     rest: Box<dyn Iterator<Item = Provision> + 'a>,
     added: FxHashMap<GroupId, u64>,
     added_to_drives: FxHashMap<DriveId, u64>,
+    /// Of what the pool has promised, what is no reason to doubt that a volume will be filled.
+    pub discounted: u64,
 }
 
 impl<'a> Placer<'a> {
@@ -74,7 +76,7 @@ impl<'a> Placer<'a> {
             emptiest = rest.by_ref().take(stripes).collect();
         }
         let (added, added_to_drives) = Default::default();
-        Self { view, ranking, emptiest, rest, added, added_to_drives }
+        Self { view, ranking, emptiest, rest, added, added_to_drives, discounted: 0 }
     }
 
     /// For a volume that is too large for the `usual` number of groups: enough of them, on as many drives as can be.
@@ -94,7 +96,7 @@ impl<'a> Placer<'a> {
         let drive_bytes = smallest * BLOCK_BYTES as u64;
         let promised =
             map.provisions.of_pool(*anchor.pool).saturating_add(self.added.values().sum());
-        let could_be_filled = promised.saturating_add(size_bytes)
+        let could_be_filled = promised.saturating_add(size_bytes).saturating_sub(self.discounted)
             / view.drive_count().max(1) as u64
             <= drive_bytes / COPIES as u64;
         let part = if could_be_filled { drive_bytes / STRIPES_IN_A_DRIVE } else { STRIPE_BYTES };

@@ -115,6 +115,10 @@ impl Manager {
     }
 
     pub(super) fn handle_saved(&mut self, now: Time, Saved { group, subject, version, .. }: Saved) {
+        let subject = match subject {
+            Subject::Volume(body) => Subject::Volume(self.map.owner_of(body)),
+            other => other,
+        };
         let save = self.saves.under_way.get_mut(&subject).filter(|it| it.version == version);
         let Some(save) = save.filter(|save| !save.is_saved()) else { return };
         save.saved_in.insert(group);

@@ -312,6 +312,7 @@ fn serving(grant: &Grant) -> VolumeReport {
         left_jointly: None,
         has_two_machines: false.into(),
         parents: Parents::Needed,
+        has_opened: Default::default(),
     }
 }
 

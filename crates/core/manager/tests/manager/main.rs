@@ -28,6 +28,7 @@ mod limps;
 mod loss;
 mod map;
 mod map_rebuild;
+mod moves;
 mod names;
 mod offers;
 mod old_maps;

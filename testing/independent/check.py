@@ -66,6 +66,8 @@ def arguments():
     parser.add_argument("--tears", choices=["dirtily", "cleanly"], default="dirtily", help="as declared, and in cuts")
     parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
     parser.add_argument("--pool", metavar="NAME=FLUSH_TIME", help="as many servers again, in a second pool")
+    # It is off because it needs a second pool. Give it in some of the random runs; see journal/independent-check.md.
+    parser.add_argument("--moves", action="store_true", help="keep moving volumes between the pools; needs --pool")
     parser.add_argument(
         "--rebuild-grace", default="10m", help="a few seconds mixes rebuilds into every story"
     )
@@ -112,6 +114,8 @@ def arguments():
     parser.add_argument("--unshare", action="store_true", help="use a private network and mounts; needs root")
     options = parser.parse_args()
     options.partitions |= bool(set(options.stories) & set(NETWORK_STORIES))
+    if options.moves and (options.light_load or not options.pool):
+        parser.error("--moves needs --pool, and no --light-load")
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     if alone := [name for name in options.stories if hasattr(STORIES[name], "options")]:
@@ -164,6 +168,8 @@ def run(world, options):
     is_wanted = not (options.once or options.light_load or options.end_in_loss)  # A lost block stops its backups.
     for _ in range(is_wanted if options.keepers is None else options.keepers):
         world.admit_keeper(options.snapshots)
+    if options.moves:
+        world.admit_mover()
     for name in deal(world, options):
         if not can_go_on(world):
             break

@@ -13,6 +13,7 @@ from cluster import EXISTS, PATIENCE, Stuck, wait_until
 from guest import Guest
 from host import VOLUME_IDS, Ended, Host
 from keeper import Keeper
+from mover import Mover
 from record import NEVER, Record
 from tenant import Tenant
 from workload import DENSE, MIB, Shape, cover, request, spread
@@ -33,6 +34,7 @@ class World:
         self.host, self.other_hosts = self.hosts[0], self.hosts[1:]  # The others run only a story's guests.
         self.guests, self.tenants, self.tenants_may_act = {}, [], threading.Event()
         self.pools = []  # If there are any, each new volume goes to one at random.
+        self.mover = None
         self.full_names = {}  # Of each volume's first attachment, from the URI.
         self._adding, self._numbers = threading.Lock(), itertools.count(1)
 
@@ -61,6 +63,10 @@ class World:
         self.tenants.append(keeper := Keeper(self, self.new_name("k"), most_snapshots))
         self.spawn(keeper.keep_acting)
         self.tenants_may_act.set()
+
+    def admit_mover(self) -> None:
+        self.mover = Mover(self)
+        self.spawn(self.mover.keep_acting)
 
     def new_name(self, stem):
         return f"{stem}{next(self._numbers)}"
@@ -212,6 +218,8 @@ class World:
         self.record.listings.append([time.monotonic(), expected, listed])
         reader = self.spawn(self._read_back)
         wait_until(lambda: not reader.is_alive(), "everything to be read back")
+        if self.mover:
+            self.mover.await_the_last()
         for tenant in self.tenants:
             tenant.busy.release()
         self.tenants_may_act.set()

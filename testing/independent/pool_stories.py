@@ -6,7 +6,17 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 import snapshots
 from cluster import GONE, wait_until
-from faults import destroy, extra_volume, faulty, fill, frozen, lose_and_rebuild_map, remove_extra_volume, story_alone
+from faults import (
+    destroy,
+    extra_volume,
+    faulty,
+    fill,
+    frozen,
+    lose_and_rebuild_map,
+    remove_extra_volume,
+    slowed,
+    story_alone,
+)
 from guest import Guest
 from hosting_stories import expect, refused
 from loads import bench, bench_volumes, longest_wait, measured
@@ -123,3 +133,37 @@ def pool_is_retired(w: World) -> None:
         expect(w, cluster.json("pool", "show", "slow")["tier"] == tier, "catalog", "the pool has its namesake's tier")
         cluster.wait_healthy()
         remove_extra_volume(w, new)
+
+
+@story_alone(drives=6, drive_size="128M", flush_time="200us", light_load=True)
+def spread_amid_faults(w: World) -> None:
+    """docs/guides/moving-a-volume.md: a volume that keeps growing is given more groups, under its guest and snapshots."""
+    cluster, shape = w.cluster, Shape(96 * MIB)
+
+    def shown() -> dict:
+        return cluster.json("volume", "show", "grown")
+
+    with extra_volume(w, "grown", shape.size, queues=1, slowness=3) as guest:
+        fill(w, guest)
+        for step, tebibytes in enumerate([3, 4, 6]):
+            wait_until(guest.is_up, "the guest to boot")
+            with guest.may_boot:
+                snapshots.take(w, guest.machine, f"grown@s{step}")
+            before = len(shown()["groups"])
+            cluster.insist("volume", "resize", "grown", "--size", f"{tebibytes}T")
+            with slowed(w, cluster.named("server"), 10_000):
+                cluster.insist("volume", "move", "grown", "--no-wait")
+                for _ in range(3):
+                    w.dwell(1.5)
+                    w.reached["faults amid a move"] += bool(shown().get("moving_to"))
+                    strike(w)
+                    if w.chance(0.15):
+                        w.cut_site()
+                        lose_and_rebuild_map(w)
+                    if w.chance(0.15):
+                        cluster.run("volume", "move", "grown", "--cancel")
+            wait_until(lambda: not shown().get("moving_to"), "the move to end")
+            cluster.insist("volume", "move", "grown")
+            expect(w, len(shown()["groups"]) > before, "commands", f"at {tebibytes}T it still has {before} groups")
+            for earlier in range(step + 1):
+                snapshots.read(w, f"grown@s{earlier}", shape, earlier and f"grown@s{earlier - 1}")

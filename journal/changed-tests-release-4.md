@@ -100,7 +100,7 @@ These were read before they were merged.
 | `a_server_that_goes_dark_in_an_overload…` | Stricter: 1 s, from 1.3. |
 
 That run changed two checks itself, and nobody else has read them. The independent check's keeper now ends a snapshot's export after a backup that it may have killed, and a known bug's script holds that case.
-The script `survivor-is-offered-after-the-intact-copy-returns` said `KEPT` in three runs of three after [its fix](bug-write-before-the-last-is-not-repaired.md), and a test in the simulator has replaced it.
+The script `survivor-is-offered-after-the-intact-copy-returns` said `KEPT` in three runs of three after [its fix](bugs/write-before-the-last-is-not-repaired.md), and a test in the simulator has replaced it.
 
 ## The rest, up to 7744b099c
 

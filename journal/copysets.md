@@ -69,7 +69,7 @@ copies of another's rebuild, and a 10 Gbit link allows 21. Letting either surviv
 
 The balancer has since been forbidden to let two servers share more groups than two copysets usually hold. The second run then passed that row, with 21, and
 went on to the loss of a rack. **It failed there, with 23.** Rebuilds and the dissolving of copysets are exempt from that limit. When dissolving obeyed it too, the suite's small
-fleets kept more copysets than they may, which is the worse fault. The balancer now [changes who is next to lead](bug-one-server-supplies-too-much.md) instead.
+fleets kept more copysets than they may, which is the worse fault. The balancer now [changes who is next to lead](bugs/one-server-supplies-too-much.md) instead.
 
 ## What it costs, and what is left
 

@@ -88,7 +88,7 @@ def arguments():
     parser.add_argument("--second-fault", action="store_true", help="keep something else wrong in each round")
     # Makes drives wait 10 s at each start, as after a real power cut. It is off because it needs root
     # and makes rounds longer. Give it in some of the random runs; see
-    # journal/bug-opening-drive-passes-for-absent.md.
+    # journal/bugs/opening-drive-passes-for-absent.md.
     parser.add_argument("--boots", action="store_true", help="a new boot id at each start of a server; needs root")
     parser.add_argument("--unaligned", type=float, default=0.2, help="share of requests that cut across blocks")
     parser.add_argument("--keepers", type=int, help="tenants who also back up and import; default 1, or 0 with --once")

@@ -196,7 +196,7 @@ enum Action {
         name: String,
         /// Take it even from under a guest, and do not wait for the gateway. Writes not yet flushed there are lost.
         // As for `attach --force`: off because unflushed writes may be lost, and meant for a host
-        // that is dead or cut off. journal/bug-late-forced-detach.md has a risk.
+        // that is dead or cut off. journal/bugs/late-forced-detach.md has a risk.
         #[arg(long)]
         force: bool,
     },

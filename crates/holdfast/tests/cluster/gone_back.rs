@@ -5,7 +5,6 @@ use std::{fs, thread};
 
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Role, eventually};
-use holdfast_manager::api::DriveCondition;
 use holdfast_nbd::client::Client;
 
 use crate::support::*;
@@ -91,7 +90,7 @@ fn a_manager_with_old_marks_lets_no_drive_start_until_it_has_those_of_most() -> 
     // Time enough for every drive to start, if it may.
     thread::sleep(Duration::from_secs(3));
     let drives = cluster.status()?.drives;
-    assert!(drives.iter().all(|it| it.condition != DriveCondition::Up), "they serve on old marks");
+    assert!(drives.iter().all(|it| it.condition != "up"), "they serve on old marks");
     cluster.start(&["manager1"])?;
     await_stall(&cluster, "have gone back")?;
     cluster.start(&["manager2"])?;

@@ -3,7 +3,7 @@
 ## The problem
 
 At 300 servers [each manager used 0.9 to 1.1 of a core](where-the-time-goes.md), where [our benchmark](a-managers-work.md) had shown 17%. Creating and attaching 40,000 volumes took 100 s, and up to 318 s with 25 pools.
-Nobody had profiled that run. **We have not either:** all that follows is from one machine, and the causes are those that reproduce such figures there.
+Nobody had profiled that run. So the causes below are those that reproduce such figures on one machine. **Mending them was [not enough](#at-full-size-again).**
 
 ## How it was measured
 
@@ -50,6 +50,26 @@ Placements are as they were, and ten seeds of the simulator kept their digests.
 
 **The price:** if a manager is frozen, a third of commands take 100 ms longer. If a lane of a large fleet gets its whole list and cannot use it, the next comes in up to nine seconds, and not in one. A broken connection or any change ends that wait.
 
+## At full size again
+
+With most of those changes, 300 machines ran 20 pools. **The deciding thread was still full throughout,** and creating took 225 s. About 7,000 groups were degraded, some pools had been founded late, and the profile was flat:
+the largest parts were looking up records and reports (12%), `erasure::need` (7%) and `is_granted` (6%). That build still asked `erasure::need` of every member.
+
+**Fifty seconds after a cut of the site, the fleet had not recovered.** One manager found the other two silent, 15,000 groups waited for a manager, and the logs show managers that fell behind etcd and had to be confirmed again.
+No profile was taken then, so this is our reading of the code:
+
+- A turn handled all that had arrived, and sent nothing until its end. The longer it took, the more had arrived for the next.
+- A testimony counts for a second or two, and five seconds without etcd's answer end a confirmation. So long turns alone stop a manager.
+- A shard reports each piece of news at once. However little a report says, every copy that is stalled or irregular is checked again, and after a cut that is all of them.
+
+| The change | |
+|---|---|
+| A turn gives the core etcd's events and the other managers' messages, and then 20 to 100 ms of the rest (`runtime/src/manager/backlog.rs`). | Each peer's messages keep their order, which dating a report by a pong relies on. So a proposal does not overtake its shard's reports, but that shard gets half of the turns. |
+| A report whose successor is waiting is taken in, and its copies are checked with that one's. A lane's whole report replaces those that wait before it. | So a round of all peers costs about the same however late it is. |
+
+**Neither has been measured under overload, or run at full size.** Tests count the checks that are saved. The simulators have no backlog, so they do not cover it.
+Dropping the oldest messages was not built: a lost report of changes brings a whole one, which costs more.
+
 ## Wrong guesses
 
 - **That planners which run once for each pool made 25 pools slow.** They are 3% of creating. It was the placer, and that a pool of 1,536 groups gives each volume 16 of them, where one of 38,400 gives four.
@@ -57,7 +77,8 @@ Placements are as they were, and ten seeds of the simulator kept their digests.
 
 ## What is left
 
-- **Profile a manager of the real fleet.**
+- **Repeat the cut of the site at full size,** and profile it. The benchmark has no such phase, and its shards report only once a second, where real ones report each piece of news.
+- A manager whose checks take a whole core will still be slow, if no longer silent. Check an irregular copy once a second at most, unless it has changed.
 - Rebuilding a rack takes most of a core, at least while it is planned, which is all that the benchmark plays. In one pool a quarter of that is `placement::Placer::new`, which looks at every copy for each hundred groups. With 25 pools each counts the fleet's quorum for itself.
 - A rack's failover still misses 250 ms. Its profile is flat, at about 45 µs for each group, and etcd [needs nearly the whole budget](a-managers-work.md#what-a-racks-failover-consists-of). Only fewer records would mend it.
 - Each volume of the command line makes at least seven calls and waits for up to four rounds of noting. So few callers are slow however idle the managers are.

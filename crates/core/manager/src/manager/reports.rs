@@ -32,7 +32,19 @@ impl Manager {
         !is_earlier
     }
 
-    pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, mut report: Report) {
+    /// For a report whose successor has already arrived. Its copies are checked with that one's, so the further a
+    /// manager falls behind, the less each report costs it.
+    pub fn handle_superseded_report(&mut self, now: Time, shard: ShardId, report: Report) {
+        if !self.turns_away(Endpoint::Shard(shard)) {
+            self.take_report(now, shard, report, true);
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, report: Report) {
+        self.take_report(now, shard, report, false);
+    }
+
+    fn take_report(&mut self, now: Time, shard: ShardId, mut report: Report, is_superseded: bool) {
         for bay in &mut report.drives {
             bay.copies.sort_unstable_by_key(|copy| copy.group);
         }
@@ -50,7 +62,12 @@ impl Manager {
         let Some(report) = self.fleet.hear_shard(now, shard, report) else {
             return self.send(Endpoint::Shard(shard), Message::ping(now));
         };
-        if self.session.has_map() {
+        if is_superseded {
+            for (position, bay) in report.drives.iter().enumerate() {
+                let changed = changed.as_ref().map(|it| &it[position][..]);
+                bay.drive.into_iter().for_each(|drive| self.attention.put_off(drive, changed));
+            }
+        } else if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut is_behind = false;
             for (position, bay) in report.drives.iter().enumerate() {

@@ -297,3 +297,39 @@ fn a_large_fleet_repeats_for_a_searching_lane_only_what_has_changed() {
     world.run(1);
     assert_eq!(search(&mut world, 4), Some((5, 4)));
 }
+
+#[test]
+fn superseded_reports_are_checked_with_the_one_that_follows_them() {
+    let mut world = World::healthy(3, 6, 2);
+    world.script.nobody_reports = true;
+    let working = world.servers.iter().flat_map(|it| it.working()).collect();
+    let (shard, now) = (world.servers[0].id, world.now);
+    let mut last = world.servers[0].report(&working, &world.script);
+    last.drives.iter_mut().for_each(|it| it.copies.sort_by_key(|it| it.group));
+    let core = &mut world.managers[0].core;
+    let mut checked = |report: control::Report, is_superseded| {
+        let before = core.copies_checked();
+        match is_superseded {
+            true => core.handle_superseded_report(now, shard, report),
+            false => core.handle_message(
+                now,
+                Endpoint::Shard(shard),
+                Message::ToManager(ToManager::Report(report)),
+            ),
+        }
+        core.copies_checked() - before
+    };
+    let all = checked(last.clone(), false);
+    let unchanged = last.changes_since(&last).unwrap();
+    let at_rest = checked(unchanged.clone(), false);
+    assert!(at_rest + 2 < all, "{at_rest} of {all}");
+    for copy in [0, 1] {
+        let mut next = last.clone();
+        next.drives[0].copies[copy].is_damaged = true;
+        assert_eq!(checked(next.changes_since(&last).unwrap(), true), 0);
+        last = next;
+    }
+    assert_eq!(checked(unchanged.clone(), false), at_rest + 2);
+    assert_eq!(checked(last, true), 0);
+    assert_eq!(checked(unchanged, false), all);
+}

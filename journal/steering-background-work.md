@@ -57,6 +57,8 @@ The tighter setting averaged about the slowest rate, so we could not tell it fro
 
 We expected a return to gain most, because three drives share a thread there. It gained nothing. Its catch-up lasts half a second, and the end of a maintenance, which has even less to fetch, has the same waits.
 
+The start of a maintenance, which fetches nothing, had a p99 of 2.9 to 18 ms in these six runs, and 1.9 to 3.1 in the first table's. We take that for the difference between two machines, but have not shown it.
+
 ## Ten times the volumes, and slower drives
 
 Three runs of the row `rack`, with steering. The cells have the median and the range, in ms. The runs of 75f44bde beside them ran out of time, and gave no figures.

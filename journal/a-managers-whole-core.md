@@ -67,7 +67,8 @@ No profile was taken then, so this is our reading of the code:
 | A turn gives the core etcd's events and the other managers' messages, and then 20 to 100 ms of the rest (`runtime/src/manager/backlog.rs`). | Each peer's messages keep their order, which dating a report by a pong relies on. So a proposal does not overtake its shard's reports, but that shard gets half of the turns. |
 | A report whose successor is waiting is taken in, and its copies are checked with that one's. A lane's whole report replaces those that wait before it. | So a round of all peers costs about the same however late it is. |
 
-**Neither has been measured under overload, or run at full size.** Tests count the checks that are saved. The simulators have no backlog, so they do not cover it.
+**Neither has been run at full size.** On one busy machine, 54 real servers with 400 volumes lost all power, and their three managers shared one core with nine spinning programs. They were healthy after 26 s, against 48 with the build of the full-size run.
+That is one run of each, side by side, and the builds differ in more than this. Tests count the checks that are saved. The simulators have no backlog, so they do not cover it.
 Dropping the oldest messages was not built: a lost report of changes brings a whole one, which costs more.
 
 ## Wrong guesses

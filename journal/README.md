@@ -113,6 +113,7 @@ Later work has changed or replaced some of these.
 - [Waiting for dark racks, so that a slow power cut strands no group](waiting-for-dark-racks.md)
 - [Why one failover in eleven was late](late-failovers.md)
 - [Machines that are always late](late-machines.md)
+- [Background work is steered by commits' delay](steering-background-work.md)
 
 ### The gateway
 
@@ -180,6 +181,8 @@ Later work has changed or replaced some of these.
 - [Commit waits before release 1: under load, beside other work, and through a failure](release-1-waits.md)
 - [Speed on the way to release 1](release-1-speed.md)
 - [Sharing packets](sharing-packets.md)
+- [A reload keeps its connections, and is no shorter](connections-across-a-reload.md)
+- [Why a real manager took a whole core](a-managers-whole-core.md)
 - [Cheaper bytes](cheaper-bytes.md)
 
 ## Evidence

@@ -134,3 +134,18 @@ The same run read these as they landed.
 |---|---|
 | `a_slow_machine_stays_through_jitter` cuts a stop and its queue off at 70 ms | **Weaker,** and changed after it had failed. The slow machine's backlog now vanishes at that moment, so the fault is milder. Accepted: the old fault was a silence of 80 ms, and [the protocol](../docs/design/protocol.md) bears 75. |
 | `bench-overload` does not count "moved copy dropped" as an upset | As strict. Only a move whose new copy is counted gives that event, and release 3 had none for it. Slow, absent and excused copies, takeovers and probations still fail the check. It never forbade moves. |
+| Expected failures that now must pass: a misaligned partition, a mount point, a new copy that was a witness, a reload's openings | Stricter. Each keeps its scene. The reload's also bounds how long idle volumes wait. |
+| `known_bug_a_last_disk…` is narrower | As strict. The cases that left it are now ordinary tests. |
+| `a_guest_that_arrives_without_its_last_pages_does_not_run` expects an idle guest to be held too | Stricter for data. It no longer shows that an idle guest's migration outlasts a kill, which is the fix's cost. |
+| `blank_drives_found_a_cluster…` gives the managers a mark | **Weaker** than the expected failure, whose managers had none. That case is unchanged, and now has no test. The new test checks the other, and its remedy. |
+| `a_rollback_relies_on_its_token_only…` | As strict. A repeat after 255 others is still known, and one after 256 must now be refused. |
+| `trust_keeps_doubted_writes_in_an_unfinished_upgrade_too` | As strict. The old answer was release 2's, which nobody speaks. |
+| Three scripts became cluster tests: a stale manager, the permits' key, and etcd | The last two are stricter, since they try the old key and the old files. The first empties a file of marks where the script stopped a manager. The script says `KEPT` on the new build. |
+| `schedules_take_them_together…`, and a manager's `/v1/marks` in `every-operation` | The first demands one thing more. The second follows the manual. |
+| The benchmarks `time_a_manager…` and `bench-tails`, and the overload's visitors who erase | No assertion changed. Older tests' visitors do not erase. |
+| Five planted bugs whose text changed | Each makes the same mistake in the moved code. |
+| Two new tests, of merges and of release 2's clones, went with their rules | As strict as release 3. The clone's expected failure is back in its old form. |
+| Three cluster tests know of a reload by a connection in its handshake | Two are as strict. `over_tcp_no_second_client…` is **weaker:** its first client now keeps its connection, so it no longer tries a second one beside a client that must redial, as those with TLS still must. |
+| The simulator records a deposed guest's second connection beside its first | As strict. That guest's requests are still judged, as its own and not as its successor's. |
+| The simulator's excuses and remains go by a volume's bodies | As strict for old seeds, where a volume has one. With moves, a loss in any body that it has had excuses that block, and twice as many catalog blocks may remain. |
+| Cinder's retype to a tier that does not exist raises | As strict. No test retypes to one that exists. |

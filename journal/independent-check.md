@@ -701,3 +701,49 @@ The guide to pools worked on a local cluster, through a cut, a rebuild of the ma
 
 **What this does not show.** Faults amid upkeep come at random within a step, and no run counted how many fell inside a change or a handover. Nothing aimed at prune lists or at an overload with faults, or tried `scrub --wait` on copies that differ.
 The stories with shadows and partitions did not run on the last build, and no story has two pools.
+
+## Overloads, pools, new keys and moves
+
+A separate model run tested these on 7744b099c and the builds that followed, on eight cores of a machine with a load of 50 to 490. No run returned older or wrong data.
+
+| What | Runs | Failed |
+|---|--:|--:|
+| `scripts/check-upgrade`, from release 3's real build, at 7744b099c | 2 | 1 |
+| `two-releases`, from release 3, once to a build with moves | 2 | 0 |
+| `faults-on-a-full-network`: six faults, at five times what it carries | 1 | 0 |
+| `faults-on-busy-drives` | 2 | 1 |
+| `pools-apart`, `pool-is-retired`, and `faults-amid-upkeep` with two pools | 3 | 0 |
+| Stories at random with two pools, and `full-drives` alone | 4 | 1 |
+| `keys-amid-faults`: eight new keys to the permits | 2 | 0 |
+| Stories with `--moves`: 112 moves, 17 of them called off | 5 | 2 |
+| `spread-amid-faults`: 15 faults during a move | 2 | 0 |
+| Scripts that show earlier bugs, without those that need release 1 | 133 | 3 |
+
+- The upgrade's failure kept every promise, but a request waited 3.7 s at a load of 430.
+- **A server's loss on busy drives made the cluster thrash.** Each drive did 300 requests a second. Reads queued until sound drives counted as hung, 218 times, and one stall lasted 63 s. That run was stopped.
+  With the gate on a slow drive's reads (`read_gate.rs`), only the drive that had hung was called so in `status`. But stalls in a failure still lasted 5 to 16 s, against 0.6 s without one, and five probations began. That was at a load of 270 to 430, and has not been traced.
+- **On such drives, one reader of a scattered volume is slower than under release 3.** `qemu-img convert` took 13 to 19 s for 16 MiB, and not 5 or 6, in eight runs each at 7744b099c. The drives need 4.5 s.
+- **The trash keeps a full drive's writes waiting,** for up to 124 s in the random run. The eight seconds for a purge begin again whenever the drive has had any room. Release 3 does the same. It is a known issue.
+- Of the runs with moves, one had a staggered cut in a pool without a fourth server, and rightly needed an operator. In the other the keeper took "still exists", in a refusal about etcd, for its export's end.
+  A sixth run, with second faults, was stopped before its record had been judged.
+- Two of the scripts are open bugs of release 3: small trims, and empty terabytes that slow a backup. One was not reached, as before.
+
+Following the guide to pools showed two ways to lift a quota by a slip: renaming a tier, and spelling it in a second way. Both are now refused.
+
+The quick pool's commits, from one run of `pools-apart` at 500 a second. The machine's load sets the p99, so this could show only a large effect.
+
+| The slow pool | p50, ms | p99, ms |
+|---|--:|--:|
+| Has one light guest, three times | 0.9 to 1.1 | 6.1 to 8.7 |
+| Is full | 1.2 | 8.3 |
+| Rebuilds a server | 1.1 | 6.5 |
+| Is dark | 0.9 | 5.7 |
+| Is flooded through the same gateway | 2.2 | 12.0 |
+| Is flooded, and dark or frozen | 0.7 to 1.1 | 5.4 to 6.2 |
+
+**What is left.**
+
+- The flooded row doubled. Whether that is the shared lane or the shared cores was not traced.
+- No move met a full pool, an accepted loss or a real QEMU. No reload had enough volumes to spread its openings.
+- A folder's guard goes by the path as it is spelt, so a link or `..` leads beneath a bare mount point. By reading, so does a namesake's backup that lies there.
+- `volume create` in a tier without drives waits 15 s, and then says that it may have acted. `--hypervisor` takes a mistyped name without a word.

@@ -203,7 +203,8 @@ fn writes_wait_for_space() -> Result<()> {
 
 #[test]
 fn a_snapshot_has_all_of_a_write_that_waits_for_space_or_none() -> Result<()> {
-    snapshot_beside_half_refused_writes(false)
+    // Now and then a round has no write half done at the snapshot's instant, and shows nothing.
+    (0..3).try_for_each(|_| snapshot_beside_half_refused_writes(false))
 }
 
 #[test]

@@ -164,3 +164,18 @@ fn a_read_that_finds_the_old_body_erased_waits_for_the_next_grant() {
     rig.save();
     assert_eq!((rig.answer(flush), rig.ask(read(0))), (DONE, filled(2)));
 }
+
+/// The second patch waits for the first, so it has not been sent when the third asks for the block.
+#[test]
+fn a_patch_after_the_turn_includes_one_that_still_waited_for_the_old_body() {
+    let mut rig = begun();
+    rig.groups[0].frozen = true;
+    let mut tags = vec![rig.begin(patch(1, 2)), rig.begin(patch(2, 3))];
+    turn(&mut rig);
+    tags.push(rig.begin(patch(3, 4)));
+    rig.groups[0].frozen = false;
+    (0..6).for_each(|_| rig.save());
+    assert!(tags.into_iter().all(|it| rig.answer(it) == DONE));
+    let sectors = [1, 2, 3, 4, 1, 1, 1, 1].map(|it| vec![it; BLOCK_BYTES / 8]).concat();
+    assert_eq!(rig.ask(read(0)), Some(Ok(Answer::Data(sectors.into()))));
+}

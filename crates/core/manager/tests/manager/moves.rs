@@ -191,6 +191,22 @@ fn after_the_turn_no_snapshot_is_ready_and_nothing_merges_until_the_old_body_is_
     assert!(world.servers.iter().any(|it| !it.merges.is_empty()));
 }
 
+/// Before the turn and after the end every layer beneath is sealed, so nothing else keeps a merge from beginning.
+#[test]
+fn no_merge_begins_before_the_turn_or_while_the_old_body_is_kept() {
+    let has_merged = |world: &World| world.servers.iter().any(|it| !it.merges.is_empty());
+    let mut world = attached();
+    let job = ask(&mut world, to("fast"));
+    world.run(2);
+    for has_opened in [false, true, true] {
+        holder_follows(&mut world, has_opened);
+        assert!(!has_merged(&world));
+    }
+    assert_eq!(show(&mut world).pool, "fast");
+    assert_eq!(look(&mut world, &job).state, JobState::Done);
+    assert!(has_merged(&world));
+}
+
 #[test]
 fn a_cancel_after_the_turn_keeps_the_new_body_until_its_writes_are_back() {
     let (mut world, job) = turned();

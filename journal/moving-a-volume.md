@@ -188,6 +188,6 @@ No run has lost a write or given a wrong answer.
 - A guest that fills a grown volume faster than it is spread gets `ENOSPC` for a while.
 - The model should gain the departures above, and above all a rebuild that does not hear every drive.
 - The two profiles have had only some hundreds of seeds. They have no upgrades, and their volumes are never spread, so only real clusters test that.
-- `testing/independent/tenant.py` makes no moves, no fuzzer is aimed at a carrier's messages, and no test retypes a Cinder volume to a tier that exists.
+- No fuzzer is aimed at a carrier's messages, and no test retypes a Cinder volume to a tier that exists.
 - A fetch's time is not told to the steering of background work, as a catch-up's is.
 - Volumes that have never been attached could now be [placed again](one-check-for-many-volumes.md#what-is-left).

@@ -83,6 +83,19 @@ It costs such a group one handover.
 
 **The review**, by reading, found no flaw.
 
+## A probation barred the way round a slow path
+
+**How it showed.** In seed 58 of `strained`, once other changes had dealt it anew, commit p99 was 700 ms from 10 to 30 s after a link turned thin.
+
+**The wrong guess** was that lanes' backlogs made managers see an overload. No lane reported one.
+
+**The cause.** Only one rack timed the thin server, so after 3 s only a path was convicted. Two groups still waited over it. Their copy in the third rack could not lead, since it was on probation, although cured.
+A path cut no probation short. The third rack's primaries had dropped the thin copy, and first timed it 11 s after the fault. Only then was the server convicted.
+
+**The fix.** A probation is also cut short if its copy could lead a group around a path that is four times as grave. It is not if the limper has been late in the last three rounds, so that a real limper beside a real slow path is not let back over and over.
+
+**The cost.** If it limps again, that counts as a relapse. The simulator's test is unchanged. There is no directed test or planted bug yet.
+
 ## What is left
 
 **This is still open.** A group that has both a copy on probation and one behind a thin link can change its members four times before the link is convicted. Two would do, and the story allows three.

@@ -218,6 +218,11 @@ impl Limps {
         own.map(|it| it.evidence.gravity()).max()
     }
 
+    /// Whether it has been late in the last few rounds too, and not only in older evidence.
+    pub fn is_still_late(&self, map: &Mirror, limper: Limper) -> bool {
+        self.findings.iter().any(|it| it.is_lasting && limper.explains(map, it.limper))
+    }
+
     /// The gravest limpers are sent nothing for long spells, so a lack of findings shows no cure.
     pub fn last_known_gravity(&self, map: &Mirror, limper: Limper) -> Duration {
         let remembered = self.probation(limper).map(|it| it.gravity);

@@ -215,7 +215,7 @@ class Keeper(Tenant):
     def export(self, snapshot: str) -> Path:
         file = self.folder / self.random.choice(["image.raw", "image.qcow2"])
         file.unlink(missing_ok=True)
-        self.hurry("volume", "export", snapshot, file, done=["exists"])
+        self.hurry("volume", "export", snapshot, file, done=[f"{file} exists"])
         before = file.stat()
         again = self.cluster.run("volume", "export", snapshot, file, *QUICKLY)
         is_kept = (file.stat().st_ino, file.stat().st_mtime_ns) == (before.st_ino, before.st_mtime_ns)

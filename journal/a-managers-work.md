@@ -131,6 +131,8 @@ so each needs its own swap. One record for the server would make every group's q
 
 ## What remains
 
+[A later entry](a-managers-whole-core.md) says what this benchmark left out.
+
 - **None of the second cut has been timed on real processes at full size.** `holdfast-lab fleet --attached 40000 --gateways 16` needs a quiet machine.
 - **The balancer can rest one copyset above its limit, and we have not found why.** At c11efd74, `a_fleet_that_more_than_doubles_comes_to_rest` ends with 526 of 525 in every run. It passed before the change to reports and the rate.
   It passes again since later changes reordered its moves, which mended nothing. We guessed that no spare copyset was left, but a passing run ends with over 170.

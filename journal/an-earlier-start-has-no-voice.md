@@ -1,7 +1,7 @@
 # An earlier start has no voice
 
 A drive's count of starts used to be checked only in [proposals and leases](whose-drive-it-is.md#a-displaced-namesake-ran-on). A suspended original needs neither to vote, to recruit or to report.
-Now the count travels with every message between drives, every report and every gateway's request. [The protocol](../docs/design/protocol.md#old-and-empty-drives) says what each listener does.
+Now the count travels with every message between drives, every report and every gateway's request. [The protocol](../docs/design/current-copies.md#has-a-drive-gone-back) says what each listener does.
 
 ## What was weighed
 
@@ -24,11 +24,11 @@ A map can lose a start, since starts are not announced. A listener that only eve
 
 | Doubt | Now | Test |
 |---|---|---|
-| A stale process that needs no lease still votes | [It did](bug-woken-original-overwrites-the-good-copy.md). | `starts::a_peer_is_ignored` |
+| A stale process that needs no lease still votes | [It did](bugs/woken-original-overwrites-the-good-copy.md). | `starts::a_peer_is_ignored` |
 | An original pauses as it counts a further start, and ties with its clone | It speaks with a count only once a manager has accepted that. The map records which opening of the drive made it. | `starts::a_further_start`, `media_of_one_name` |
 | It dies at that point instead | It is outdated at its next boot, unless both media have all the same names. | `a_displaced_drive_with_the_known_count` |
 | A rebuild never hears of the clone | It takes the highest count that any peer knows. | `a_start_that_only_a_peer_knows_of` |
-| A manager has missed the clone's start, and accepts a proposal | [It did](bug-proposal-outlives-its-start.md). | `a_proposal_that_a_later_start` |
+| A manager has missed the clone's start, and accepts a proposal | [It did](bugs/proposal-outlives-its-start.md). | `a_proposal_that_a_later_start` |
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # Checks that failed by chance
 
 A separate model run listed the checks that could fail by chance. We traced each on `efef992c`. Three were bugs in Holdfast:
-[a replaced drive that regains its vote](bug-replaced-drive-regains-its-vote.md), [a late manager](bug-manager-is-slow-to-notice-etcd.md) and [an early SIGHUP](bug-early-sighup-ends-a-gateway.md).
+[a replaced drive that regains its vote](bugs/replaced-drive-regains-its-vote.md), [a late manager](bugs/manager-is-slow-to-notice-etcd.md) and [an early SIGHUP](bugs/early-sighup-ends-a-gateway.md).
 In the others that we could trace, the check asked for more than is promised.
 
 ## Three seeds
@@ -18,7 +18,7 @@ The refusal of `remove` said "drain it first" of a place that was being drained.
 
 ## The first flush after two copies freeze
 
-The test forbids any such flush to succeed. But word of the copies counts for 2 ms, [even if it came just before they froze](bug-repeated-flush-reuses-word.md).
+The test forbids any such flush to succeed. But word of the copies counts for 2 ms, [even if it came just before they froze](bugs/repeated-flush-reuses-word.md).
 We played the case 2,245 times. The flush followed the last commit within 2 ms in 1,170 of them, and none succeeded. So it is rare, but allowed.
 
 - We tried having every empty flush wait for word from after its arrival. The fleet then missed its budget of 3.6 messages for an empty flush.
@@ -60,13 +60,13 @@ The runtime's tests of etcd use a loopback address of their own. No such failure
 - `two-releases` failed once with a next release that had been built without optimisation. `scripts/check-upgrade --build-only`, which the story names, has always built with `--release`.
 - Seed 404309550796: a late report makes a manager suspect a twin, and it elects a replaced drive again, with half of its server's vote. Electing only drives that run ends that, but deals the seeds anew.
   In that deal, `lostmap` seed 353 failed with "the trash keeps what no clone needs". A volume had been purged while it had clones, and the map was then rebuilt without some drives.
-  By our reading, that puts it in doubt, and the sweeper never erases such a volume. [That](bug-purged-parent-outlasts-its-last-clone.md) and the vote have since been fixed.
+  By our reading, that puts it in doubt, and the sweeper never erases such a volume. [That](bugs/purged-parent-outlasts-its-last-clone.md) and the vote have since been fixed.
 
 ## Tests that assumed that no server is ever late
 
 The whole suite later failed three times in four on one tree, each time in another test. Holdfast drops a server that is silent for 75 ms, and a busy machine
 silences one now and then. Repeating a test seldom shows that. So the harness now provokes it: `HOLDFAST_TEST_PAUSES` stops a random process for 100 to 300 ms at a time.
-The fourth failure was [a slow disk under etcd](bug-etcd-elects-nobody-on-a-slow-disk.md).
+The fourth failure was [a slow disk under etcd](bugs/etcd-elects-nobody-on-a-slow-disk.md).
 
 ### What the pauses found
 
@@ -96,11 +96,11 @@ By reading, these still depend on the machine's speed, though none failed: `a_si
 |---|---|---|
 | `a_witness_repairs_its_blocks…` | Exactly 48 blocks are found to damage, and the counters show 48 repairs. A replaced witness keeps its blocks for a while, and nobody repairs those. | At least 48 are damaged, on every drive that has any. Then three drives must again hold each object's good bytes, read from their files. No block is lost, even once every drive has finished the scrub. With no pause, only the same 48 repairs satisfy it. |
 | `a_small_fleet_keeps_its_samples` | At the first healthy moment the fullest drive has under 1.1 of the mean. Former witnesses still hold blocks then. | The same limit, which it waits for. |
-| `the_first_flush_after_two_copies_freeze_waits` | No flush succeeds after the freeze. The design allows one on word from the last 2 ms. | One may, if it was sent within 2 ms of the freeze. A second follows it at once and must wait. [The bug that the old test found](bug-repeated-flush-reuses-word.md) would answer that one too. A second reader, a separate model run, found that this nearly always excuses the first flush. So each pair is frozen once more, and a first flush that is sent 3 ms later must wait. |
+| `the_first_flush_after_two_copies_freeze_waits` | No flush succeeds after the freeze. The design allows one on word from the last 2 ms. | One may, if it was sent within 2 ms of the freeze. A second follows it at once and must wait. [The bug that the old test found](bugs/repeated-flush-reuses-word.md) would answer that one too. A second reader, a separate model run, found that this nearly always excuses the first flush. So each pair is frozen once more, and a first flush that is sent 3 ms later must wait. |
 | All in `corruption::` | They searched and damaged one drive after another, so a verification could repair one copy before the next was damaged. They also took each drive to have every write. | They wait until the drives have the blocks, find them all, and flip the bits while the servers are frozen. What they then expect is unchanged. |
 | `releases::` (the last cut), `…the_fastest_server_stays_off`, `everything_comes_back_after_all_of_etcd…`, `a_site_is_renumbered…`, `only_an_operator_trusts_a_lone_survivor`, and the images and cuts of `trust_without_the_third` and `gone_back::` | They cut the power or take images, and then need particular drives to vote. If one had just been dropped, its groups rightly stall. We saw that in `releases::`, and found the rest by reading. | The servers are frozen at the same instant as before. Only if the cluster is not healthy then are they thawed, and frozen again once it is. Their checks are unchanged. |
-| `migration::` (all that use `guests::migrations`) | They took a slowed migration never to end. [It could](bug-emulated-guest-misses-an-interrupt.md#a-fourth-hang-which-was-the-tests). | It cannot. Their checks are unchanged. |
-| Every emulated guest | With one possible processor, QEMU [left out its memory barriers](bug-emulated-guest-misses-an-interrupt.md). | It has room for a second, which stays absent. |
+| `migration::` (all that use `guests::migrations`) | They took a slowed migration never to end. [It could](bugs/emulated-guest-misses-an-interrupt.md#a-fourth-hang-which-was-the-tests). | It cannot. Their checks are unchanged. |
+| Every emulated guest | With one possible processor, QEMU [left out its memory barriers](bugs/emulated-guest-misses-an-interrupt.md). | It has room for a second, which stays absent. |
 | `gone_back::`, the two `a_drive_that_returns_with…`, and `a_drive_whose_newer_writes_are_given_up…` | Their images must pass for current copies. If a group drops a copy between the image and the cut, the image is rightly found outdated, and the stall that they wait for is another. | If the servers' logs show such a change, the scene is set anew on a fresh cluster, before anything is checked. A longer `--heartbeat` would also do, but would change what is tested. Their checks are unchanged. |
 
 ## A demand that was met by luck

@@ -100,4 +100,52 @@ These were read before they were merged.
 | `a_server_that_goes_dark_in_an_overload…` | Stricter: 1 s, from 1.3. |
 
 That run changed two checks itself, and nobody else has read them. The independent check's keeper now ends a snapshot's export after a backup that it may have killed, and a known bug's script holds that case.
-The script `survivor-is-offered-after-the-intact-copy-returns` said `KEPT` in three runs of three after [its fix](bug-write-before-the-last-is-not-repaired.md), and a test in the simulator has replaced it.
+The script `survivor-is-offered-after-the-intact-copy-returns` said `KEPT` in three runs of three after [its fix](bugs/write-before-the-last-is-not-repaired.md), and a test in the simulator has replaced it.
+
+## The rest, up to 7744b099c
+
+Another model run, which wrote none of them, read every hunk since 529e93bd that removed a line of a test, a harness or a planted bug. It judged by reading. These are the changes that the tables above lack.
+
+| Change | Verdict |
+|---|---|
+| `a_large_fleet_is_filled_evenly` has drives of 15 TB | As strict. Its assertions are the same, and those are the drives that it stands for. `one_volume_can_take_most_of_a_pools_room` covers the small ones. |
+| `a_large_cluster_gives_fewer_groups…` expects 32 for 4 TiB, and makes that volume first | As strict: the counts are still exact. The order matters, since the first volume overcommits the drives, and so turns the rule of a quarter off. No test gives the counts in the old order. |
+| `without_measurements` is recursive | As strict. The only nested field that it now drops is a tier's `room_bytes`, which is measured. `charged_bytes` and `quota_bytes` are still compared. |
+| `check-api` suppresses `too_slow` | As strict. That check times the making of examples, and no answer. |
+| A deposed guest's refused read is no longer given to the checker | As strict for data, as was found above. Such a read stays unanswered in the history, so it constrains nothing. Its writes are recorded as before. |
+| The keeper detaches a snapshot after backing it up | **Weaker.** It does so after every such backup, and not only after one that it killed. So the independent check would no longer notice a finished backup that left its export. The known bug's script would, but only with `CONTROL=1`. Mended: it detaches only after a backup that it has interrupted. |
+| `survivor-is-offered-after-the-intact-copy-returns`, deleted | As strict. The simulator's test asserts that no survivor is offered, and the script depended on timing. |
+| The simulator has a new excuse, `Misdeclared` | As strict for every old seed. It needs a dirty cut of a drive that is declared clean, which no seed below a billion has. It excuses a wait, and never data. |
+| `nor_is_a_lone_one…` does not check the advice on drives with shadows | As strict: its old seeds keep the check, and trusting that survivor must still lose nothing. |
+| Two stories of doubts keep to drives with seals | As strict. Those are their old seeds. |
+| The auditor keeps sent writes by epoch, and dates a claim by its change | As strict. A write that is sent again is noted again, and an epoch without changes gives the old config. |
+| Each gateway's last guest in the overload tests is a visitor, and goodput counts blocks | As strict. The limits and the offered rate are the same, and two limits are new. |
+| The model of shadows counts `ShadowWaitsForEarlierBatches` among the rules that cost a write | Stricter: it has three places, four batches and one more rule. |
+| The quick checks leave out the torture, the overloads and five long searches | As strict for `scripts/test`, which runs them all. |
+| `stale-report-passes-for-fresh` and `summary-vouches-for-ever` need some earlier word | Stricter: each is a smaller mistake than it was. |
+| `shadow-passes-an-earlier-batch` names a directed test | As strict for that bug. |
+| The other planted bugs whose text changed | Each makes the same mistake in the moved code. |
+
+## Since 7744b099c
+
+The same run read these as they landed.
+
+| Change | Verdict |
+|---|---|
+| `a_slow_machine_stays_through_jitter` cuts a stop and its queue off at 70 ms | **Weaker,** and changed after it had failed. The slow machine's backlog now vanishes at that moment, so the fault is milder. Accepted: the old fault was a silence of 80 ms, and [the protocol](../docs/design/protocol.md) bears 75. |
+| `bench-overload` does not count "moved copy dropped" as an upset | As strict. Only a move whose new copy is counted gives that event, and release 3 had none for it. Slow, absent and excused copies, takeovers and probations still fail the check. It never forbade moves. |
+| Expected failures that now must pass: a misaligned partition, a mount point, a new copy that was a witness, a reload's openings | Stricter. Each keeps its scene. The reload's also bounds how long idle volumes wait. |
+| `known_bug_a_last_disk…` is narrower | As strict. The cases that left it are now ordinary tests. |
+| `a_guest_that_arrives_without_its_last_pages_does_not_run` expects an idle guest to be held too | Stricter for data. It no longer shows that an idle guest's migration outlasts a kill, which is the fix's cost. |
+| `blank_drives_found_a_cluster…` gives the managers a mark | **Weaker** than the expected failure, whose managers had none. That case is unchanged, and now has no test. The new test checks the other, and its remedy. |
+| `a_rollback_relies_on_its_token_only…` | As strict. A repeat after 255 others is still known, and one after 256 must now be refused. |
+| `trust_keeps_doubted_writes_in_an_unfinished_upgrade_too` | As strict. The old answer was release 2's, which nobody speaks. |
+| Three scripts became cluster tests: a stale manager, the permits' key, and etcd | The last two are stricter, since they try the old key and the old files. The first empties a file of marks where the script stopped a manager. The script says `KEPT` on the new build. |
+| `schedules_take_them_together…`, and a manager's `/v1/marks` in `every-operation` | The first demands one thing more. The second follows the manual. |
+| The benchmarks `time_a_manager…` and `bench-tails`, and the overload's visitors who erase | No assertion changed. Older tests' visitors do not erase. |
+| Five planted bugs whose text changed | Each makes the same mistake in the moved code. |
+| Two new tests, of merges and of release 2's clones, went with their rules | As strict as release 3. The clone's expected failure is back in its old form. |
+| Three cluster tests know of a reload by a connection in its handshake | Two are as strict. `over_tcp_no_second_client…` is **weaker:** its first client now keeps its connection, so it no longer tries a second one beside a client that must redial, as those with TLS still must. |
+| The simulator records a deposed guest's second connection beside its first | As strict. That guest's requests are still judged, as its own and not as its successor's. |
+| The simulator's excuses and remains go by a volume's bodies | As strict for old seeds, where a volume has one. With moves, a loss in any body that it has had excuses that block, and twice as many catalog blocks may remain. |
+| Cinder's retype to a tier that does not exist raises | As strict. No test retypes to one that exists. |

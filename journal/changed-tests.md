@@ -8,20 +8,20 @@ The readings were of the code and its history, unless a row says that something 
 | Change | Verdict |
 |---|---|
 | A woken original's proposal could be accepted. | [Fixed](an-earlier-start-has-no-voice.md), with the profile `clones`. What is left is a known issue. |
-| A lost and a rotten last write gave older data. | [Fixed](bug-lost-and-rotten-last-write.md). Two drives that both lie about a flush remain a limit. |
-| Two rolled-back drives overruled a late third. | [Fixed](bug-two-rolled-back-drives-overrule-the-late-third.md), with the tests in `gone_back::`. What is left is a known issue. |
-| A last write that rots everywhere was taken back. | [Fixed](bug-last-write-rotten-everywhere.md), unless its seals rot too. That is expected to fail. |
+| A lost and a rotten last write gave older data. | [Fixed](bugs/lost-and-rotten-last-write.md). Two drives that both lie about a flush remain a limit. |
+| Two rolled-back drives overruled a late third. | [Fixed](bugs/two-rolled-back-drives-overrule-the-late-third.md), with the tests in `gone_back::`. What is left is a known issue. |
+| A last write that rots everywhere was taken back. | [Fixed](bugs/last-write-rotten-everywhere.md), unless its seals rot too. That is expected to fail. |
 | L3 gained an exception for torn writes. | Restored, [by seals](sealing-the-last-write.md). A directed test demands no wait in 40 cuts under load. |
 | "No row may be weakened" was narrowed, and so were L4, L6 and C11. | The rule is restored. Those three still need most managers, which the promises list as a cost of safety. |
-| `deaf-client` connected first, to avoid a hang. | Restored, and [the hang is fixed](bug-handshake-behind-unread-replies.md). |
-| A replaced drive did not end a doubt. | [Fixed](bug-doubt-outlasts-a-replaced-drive.md). |
-| Two seeds were filed as failing by chance. | [Both were traced](chance-failures.md). One was [a bug](bug-manager-is-slow-to-notice-etcd.md), and one a mistake of the simulated operator. |
+| `deaf-client` connected first, to avoid a hang. | Restored, and [the hang is fixed](bugs/handshake-behind-unread-replies.md). |
+| A replaced drive did not end a doubt. | [Fixed](bugs/doubt-outlasts-a-replaced-drive.md). |
+| Two seeds were filed as failing by chance. | [Both were traced](chance-failures.md). One was [a bug](bugs/manager-is-slow-to-notice-etcd.md), and one a mistake of the simulated operator. |
 | Tests run `remove --give-up-blocks`. | As strict, since going on unaided lost data. It is now the excuse `blocks-given-up`. |
 | An unplugged disk, or a killed TCP client's, stays in use. | As strict: the gateway cannot know that its writes were saved. Both are listed as waits. |
 | No third copy is made while four old ones are away. | It stays, since any of them may have a block's last copy. `a_group_that_needs_four_old_copies` now tests it. |
 | Two copies with a damaged tail wait, and so does a lone copy without most managers. | As strict about data. Both are listed again, as waits. |
 | A deleted volume can return after an accepted loss. | It stays, since the other choice erases live volumes. `a_delete_that_is_not_listed_may_be_undone` tests it. |
-| The invitation at the owner lost its expected failure. | As strict. [That bug ended](bug-invitation-at-the-owner.md), and an ordinary test has its story. |
+| The invitation at the owner lost its expected failure. | As strict. [That bug ended](bugs/invitation-at-the-owner.md), and an ordinary test has its story. |
 
 ## Tests that changed before release 2
 
@@ -57,7 +57,7 @@ The readings were of the code and its history, unless a row says that something 
 | `drives-change-racks` | Writes that degrade the cluster need only two racks. | Restored. It searches again once the cluster is healthy, and demands three. [Why it once found two](chance-failures.md#drives-change-racks). |
 | The tests of TCP clients | A successor that never gets past a silently dead connection | Restored, as the story `tcp-client-vanishes`. |
 | [The fleet's jitter](uneven-machines.md) | Other draws of the stops. One stop was also cut from 100 to 70 ms. | The cut is right, since the design drops a server after 75 ms. **Open:** there is still only one draw. |
-| `strained` seed 46 | It [became an expected failure](bug-thin-link-is-waited-for.md). | Restored. It must pass again. |
+| `strained` seed 46 | It [became an expected failure](bugs/thin-link-is-waited-for.md). | Restored. It must pass again. |
 | `releases::` | The volume that a TCP client left must refuse a local write until it is released. | As strict. It gained a demand, and lost none. |
 
 ## With seals, marks and stand-ins

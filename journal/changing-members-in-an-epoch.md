@@ -179,4 +179,4 @@ One wrong guess showed in the counts. A primary with four counted copies was at 
 - A lane whose connection to the heir died unnoticed, as after a silent cut, opens its streams again.
 - A rebuild of the map cannot see that a change was saved, since drives do not describe `settled`. So it waits for the dropped copy in the few cases in which it would for a drop that had not served.
 - The searches of every profile ran before lanes shared word, and before a return was paced by suggestions. They should be run again, and `endurance` was not among them.
-- No commit wait has been timed on real processes.
+- [Timed on real processes](steering-background-work.md), a return still has five times the calm p99.

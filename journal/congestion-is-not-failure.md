@@ -3,7 +3,7 @@
 ## The problem
 
 Offered 2 million commits a second, 300 servers stopped serving with no fault injected, and proposed 123,630 changes of groups. On one machine, 48 servers behind one queue of 1.5 Gbit/s did the same:
-100,000 proposals, and the queue still full 110 s after the load had ended. [Earlier](overload.md) [fixes](bug-failovers-feed-themselves.md) had each removed one storm, and were tested with a few lanes or a queue that never drops.
+100,000 proposals, and the queue still full 110 s after the load had ended. [Earlier](overload.md) [fixes](bugs/failovers-feed-themselves.md) had each removed one storm, and were tested with a few lanes or a queue that never drops.
 
 ## The simulator first
 

@@ -69,7 +69,7 @@ copies of another's rebuild, and a 10 Gbit link allows 21. Letting either surviv
 
 The balancer has since been forbidden to let two servers share more groups than two copysets usually hold. The second run then passed that row, with 21, and
 went on to the loss of a rack. **It failed there, with 23.** Rebuilds and the dissolving of copysets are exempt from that limit. When dissolving obeyed it too, the suite's small
-fleets kept more copysets than they may, which is the worse fault. The balancer now [changes who is next to lead](bug-one-server-supplies-too-much.md) instead.
+fleets kept more copysets than they may, which is the worse fault. The balancer now [changes who is next to lead](bugs/one-server-supplies-too-much.md) instead.
 
 ## What it costs, and what is left
 
@@ -81,7 +81,7 @@ fleets kept more copysets than they may, which is the worse fault. The balancer 
 - **A group that has dropped a copy can still lose its two others.** That needs only two drives. Its old copy and its witness then hold nearly everything between them, but
   Holdfast cannot join the two, so an operator must accept a loss. In a staggered cut with 1% of drives lost, the chance that this befalls some group fell from
   97% to 30%. No placement can bring it under 11%, since every drive is in some pair. It needs a standby's witness to take a delta,
-  as [a new member now does](../crates/core/replica/README.md#when-the-survivor-is-lost).
+  as [a new member now does](../docs/design/current-copies.md#can-partial-copies-make-a-whole).
 - **Drives that are added together become partners**, and drives of one batch fail together more often than we assume.
 
 ## What we got wrong

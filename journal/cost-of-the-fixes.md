@@ -1,6 +1,6 @@
 # What the fixes cost in speed
 
-Each [bug's entry](README.md#bugs) says what its fix costs in availability. This one times them together: `79b26d2`, before any of them,
+Each [bug's entry](bugs/README.md) says what its fix costs in availability. This one times them together: `79b26d2`, before any of them,
 against `90088fe`. The two ran alternately, three times each, on a quiet 32-core virtual machine. The cluster was a local one, with fresh 4 GiB
 drives in memory, so these figures say nothing about aged drives.
 
@@ -17,11 +17,11 @@ The commits are from `holdfast bench --shape database --volumes 16 --span 128M -
 `qemu-img bench -w -c 1024 -s 1M -d 16`.
 
 p99 has not changed. The longest commit has more than doubled, and we have not traced that. Large writes take 15 to 30% longer at the median,
-probably because they are now [staged](bug-snapshot-holds-half-a-write.md).
+probably because they are now [staged](bugs/snapshot-holds-half-a-write.md).
 
 ## With promise 5 made strict
 
-`79b26d2` again, against `10ca680`, by the same method. That adds [the strict rule for flushes](bug-flush-succeeds-without-copies.md), a witness's delta before every
+`79b26d2` again, against `10ca680`, by the same method. That adds [the strict rule for flushes](bugs/flush-succeeds-without-copies.md), a witness's delta before every
 failover, the probes of idle drives and the owner's mark.
 
 | | `79b26d2` | `10ca680` |
@@ -48,7 +48,7 @@ last, on an overloaded machine, took 8.5 s for 8 GiB of holes, against 0.6 s bef
 
 ## With the undo log
 
-`79b26d2` against `f762518`, by the same method. That adds [the blocks kept beneath unsettled writes](bug-block-beneath-a-cut-off-write.md) and [the write probes](bug-idle-drive-hangs-on-writes.md).
+`79b26d2` against `f762518`, by the same method. That adds [the blocks kept beneath unsettled writes](bugs/block-beneath-a-cut-off-write.md) and [the write probes](bugs/idle-drive-hangs-on-writes.md).
 
 | | `79b26d2` | `f762518` |
 |---|--:|--:|
@@ -62,11 +62,11 @@ last, on an overloaded machine, took 8.5 s for 8 GiB of holes, against 0.6 s bef
 | Servers' CPU for each write, µs | 601, 548, 769 | 971, 962, 963 |
 
 Commits are no slower than in the table above, within this noise. The servers use about 60% more CPU than before the fixes, at a load where much of it is polling.
-Not timed: failovers, floods of small writes, and the reading that [precedes an erasure](bug-copy-is-erased-before-the-rot-is-seen.md).
+Not timed: failovers, floods of small writes, and the reading that [precedes an erasure](bugs/copy-is-erased-before-the-rot-is-seen.md).
 
 ## With endorsed failovers
 
-`79b26d2` against `f1ab9fa`, by the same method. That adds [the endorsing of each drop](bug-survivor-waits-for-every-manager.md) and [witnesses' tails](bug-block-beneath-a-witnesss-write.md).
+`79b26d2` against `f1ab9fa`, by the same method. That adds [the endorsing of each drop](bugs/survivor-waits-for-every-manager.md) and [witnesses' tails](bugs/block-beneath-a-witnesss-write.md).
 
 | | `79b26d2` | `f1ab9fa` |
 |---|--:|--:|
@@ -100,7 +100,7 @@ A failover may be some 10 ms slower. Not timed: one with a manager down, and a d
 | Servers' CPU for each write, µs | 655, 642, 882 | 970, 969, 977 |
 
 Commits cost what they did in the table above. Large writes now take a quarter to a third longer than before the fixes, which that table did not show. A copy now
-[saves what is settled every 1,024 blocks](bug-full-drive-keeps-nothing.md#the-last-writes-are-held-twice), which may be why; we did not time it alone. Failovers were not timed again.
+[saves what is settled every 1,024 blocks](bugs/full-drive-keeps-nothing.md#the-last-writes-are-held-twice), which may be why; we did not time it alone. Failovers were not timed again.
 
 ## After the testing models' finds
 
@@ -116,7 +116,7 @@ Commits cost what they did in the table above. Large writes now take a quarter t
 | Writing 1 GiB, s | 0.93, 1.16, 0.81 | 1.03, 1.05, 0.95 |
 | Writing it again, s | 0.89, 1.02, 0.76 | 0.98, 1.05, 0.87 |
 
-That is as in the table above. The new cost is in availability: [drives wait 10 s after a boot](bug-mark-is-not-proved-ones-own.md), so guests were served 10.6 to 10.8 s after a site's restart.
+That is as in the table above. The new cost is in availability: [drives wait 10 s after a boot](bugs/mark-is-not-proved-ones-own.md), so guests were served 10.6 to 10.8 s after a site's restart.
 
 ## From release 1 to recorded attachments
 

@@ -1,6 +1,6 @@
 # When a flush that needs no message must stall
 
-[Since then](bug-flush-succeeds-without-copies.md) every flush has come to need fresh word from the copies. What follows now applies only to the groups that it does not ask.
+[Since then](bugs/flush-succeeds-without-copies.md) every flush has come to need fresh word from the copies. What follows now applies only to the groups that it does not ask.
 
 ## The problem
 

@@ -1,14 +1,14 @@
 # Only the command line guarded the last good copy
 
 **How it showed.** A block had rotted on two copies, and the server with the third was switched off and drained. `holdfast remove` refused. `POST /v1/servers/NAME/remove`
-succeeded, and the server erased its intact copy when it came back. That broke promises D8 and C8. [An earlier fix](bug-first-removal-gives-blocks-up.md) had left that check to the API's caller.
+succeeded, and the server erased its intact copy when it came back. That broke promises D8 and C8. [An earlier fix](bugs/first-removal-gives-blocks-up.md) had left that check to the API's caller.
 
 **The cause** is a class: a check that a command makes between two calls protects no other program, and is stale by the second call. So we read every command and the whole client.
 
 | Check | Was | Is |
 |---|---|---|
 | A removal gives up no block unasked | In the command | In the managers, on reports written after the request. `?give_up_blocks=true` |
-| A removal follows a drain, which [takes the vote](bug-removed-server-keeps-its-vote.md) | The command drained first | The managers refuse a drive in service, unless it is dead |
+| A removal follows a drain, which [takes the vote](bugs/removed-server-keeps-its-vote.md) | The command drained first | The managers refuse a drive in service, unless it is dead |
 | A delete takes no snapshots unasked | In the client, twice, with a revision to close the gap | In the managers. `?with_snapshots=true` |
 | A delete that will be refused detaches nobody | The client's own copy of the rules | It asks `GET /v1/volumes/V/deletable` |
 | A rollback goes to the snapshot that was meant | The client looked again | The request carries the snapshot's `id` |

@@ -31,4 +31,4 @@ We also brought a copy of the scripts' encoding up to protocol 15, and all seven
 | A relayed answer matched no question, so the honest gateway never read its fields. | `of_an_owners_answers` |
 | Notices end in the transport, where no core sees them. | The real cluster's test sends each field empty, huge and full of escapes. |
 
-None of this found a bug. Reading the moves did: [a writer from the future](bug-source-takes-an-unwritten-volume-back.md#two-more).
+None of this found a bug. Reading the moves did: [a writer from the future](bugs/source-takes-an-unwritten-volume-back.md#two-more).

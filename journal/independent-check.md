@@ -443,10 +443,10 @@ cuts, a twin server, and blocks with one good copy. Every node was its own proce
 Three bugs were new, and all are mended.
 
 1. **A returning drive erased the last good copy of a block that a guest had just failed to read** (D8). It was released a tenth of a second after the read, before the managers
-   had heard of the damage. `let-go-at-once` failed in 2 runs of 2, and in 0 of 4 after [the fix](bug-copy-is-erased-before-the-rot-is-seen.md).
+   had heard of the damage. `let-go-at-once` failed in 2 runs of 2, and in 0 of 4 after [the fix](bugs/copy-is-erased-before-the-rot-is-seen.md).
 2. **A forced detach succeeded without a word, and a rebuild of the map undid it** (C1). Q17 allows that only if the command says so. The story is `unsaved-detach`.
 3. **`status` named a full drive only about half of the time,** while a guest was refused dozens of times a second (C10). `full-drives-are-named` failed in 2 runs of 2 before
-   [the fix](bug-full-drive-is-reported-by-chance.md).
+   [the fix](bugs/full-drive-is-reported-by-chance.md).
 
 The check had three faults of its own. `--second-fault` kept a drive limping while `bad-drive` waited for health, which L11 rightly denies. `rotten-tail` often let its group go on
 before the rot; it still fails on `f382b6a5`. A reviewing model found both changes as strict. And `cut-merges` left a volume behind when `status` named no full drive. It now goes by refused writes, which nobody has reviewed.
@@ -500,9 +500,9 @@ So the check as it was found nothing new. It had always started each process wit
 
 | Story | Row | What happened |
 |---|---|---|
-| `late-drives` | L1 | A drive that appeared after its server had started [was never opened](bug-late-drive-is-never-opened.md). With every drive late, no group served until the servers were restarted. |
-| `wrong-key` | G8, C10 | A process with a mistyped checksum key [was let in](bug-wrong-key.md). |
-| `held-requests` | T5 | After [the fix for revocations](bug-manager-misses-a-revocation.md), a thief who held back a request's last byte could still order a rebuild of the map. |
+| `late-drives` | L1 | A drive that appeared after its server had started [was never opened](bugs/late-drive-is-never-opened.md). With every drive late, no group served until the servers were restarted. |
+| `wrong-key` | G8, C10 | A process with a mistyped checksum key [was let in](bugs/wrong-key.md). |
+| `held-requests` | T5 | After [the fix for revocations](bugs/manager-misses-a-revocation.md), a thief who held back a request's last byte could still order a rebuild of the map. |
 
 All three are mended. [The review of the package](review-package.md) found a fourth. These new stories found nothing, on commits up to `117ce642`:
 
@@ -536,7 +536,7 @@ one, and caught that bug in 2 runs of 6. Only runs of that version are counted a
 1. **`map rebuild` called an old map current** (C5), in `failed-drives-return`. The map lacked only changes that had not been saved, which Q14 allows, and the command ran just before the returning drives had reported.
    Its answer now claims less. The story was left as strict as it was, so it can fail like this again.
 2. **A fix had a bug.** A destroyed drive of no size was waited for like a late one, in `deleted-snapshots-make-room`. Mended in `34da5cd1`.
-3. **[Both standbys hang before a cut](bug-both-standbys-hang-before-a-cut.md)** (L3), which was fixed afterwards. It is older than these fixes.
+3. **[Both standbys hang before a cut](bugs/both-standbys-hang-before-a-cut.md)** (L3), which was fixed afterwards. It is older than these fixes.
 
 ### After the last fix, on `f1ab9fa8`
 
@@ -612,8 +612,8 @@ Once every manager has heard every drive, the old rule applies. It catches `fail
 
 Two bugs were new. Both are stalls that `trust-survivor` is the way out of, both are on `bee96b77` too, and **both are open**.
 
-1. [A group that has left out a limping copy goes on without a witness](bug-both-standbys-hang-before-a-cut.md#beside-a-limping-copy) (L3).
-2. [A survivor dies just as a second copy is counted](bug-survivor-dies-as-a-copy-is-counted.md) (L5).
+1. [A group that has left out a limping copy goes on without a witness](bugs/both-standbys-hang-before-a-cut.md#beside-a-limping-copy) (L3).
+2. [A survivor dies just as a second copy is counted](bugs/survivor-dies-as-a-copy-is-counted.md) (L5).
 
 ### After the last fix, on `20fa78c7`
 
@@ -668,7 +668,7 @@ Only the last row had the machine to itself. Otherwise its load was 115 to 290 o
 **What this does not show.** The new stories caught four of nine planted bugs, and `bulk-beside-commits` none of its three. L17 and T10 have no story.
 
 **A seed.** One of 19,035 fresh seeds failed before the last changes. Both answering copies doubted their last write and the third was gone, so the group's wait follows the rule.
-The simulator also demanded a torn write of witnesses that were named later. [Tracing another such seed](bug-doubt-outlasts-a-replaced-drive.md) confirmed that, and found a stall.
+The simulator also demanded a torn write of witnesses that were named later. [Tracing another such seed](bugs/doubt-outlasts-a-replaced-drive.md) confirmed that, and found a stall.
 
 Seed 51000012383 asked for `status` 0.26 s after the manager had regained etcd. A guest had waited for 30 s, and was not named. We did not find out whether the next answer would have named it.
 That manager had started behind a partition, and its pause between loads had grown so long that it noticed the end only 25 s later.
@@ -691,7 +691,7 @@ A separate model run tested these on the builds that followed 529e93bd, on four 
 | Fresh seeds of 32 profiles, at 529e93bd | 2,174 | 0 |
 | Fresh seeds of 13 profiles, on two later builds | 811 | 4 |
 
-- One failure was [a stall beside an intact copy](bug-write-before-the-last-is-not-repaired.md), which is older than shadows and is fixed. One was the export that a killed backup leaves, which is a known issue.
+- One failure was [a stall beside an intact copy](bugs/write-before-the-last-is-not-repaired.md), which is older than shadows and is fixed. One was the export that a killed backup leaves, which is a known issue.
 - In two, a block that both running drives had lost gave errors until the third returned, and then read as saved. B4 allows that, and the story now does too. No later run has reached that case.
 - Two were mistakes in the new stories. In another, `fewer-lanes` ran out of time at a load of 560, when a start of the cluster took 15 s. It passed on a later build.
 - The four seeds could not create their first pool, which was the simulator's mistake.
@@ -701,3 +701,49 @@ The guide to pools worked on a local cluster, through a cut, a rebuild of the ma
 
 **What this does not show.** Faults amid upkeep come at random within a step, and no run counted how many fell inside a change or a handover. Nothing aimed at prune lists or at an overload with faults, or tried `scrub --wait` on copies that differ.
 The stories with shadows and partitions did not run on the last build, and no story has two pools.
+
+## Overloads, pools, new keys and moves
+
+A separate model run tested these on 7744b099c and the builds that followed, on eight cores of a machine with a load of 50 to 490. No run returned older or wrong data.
+
+| What | Runs | Failed |
+|---|--:|--:|
+| `scripts/check-upgrade`, from release 3's real build, at 7744b099c | 2 | 1 |
+| `two-releases`, from release 3, once to a build with moves | 2 | 0 |
+| `faults-on-a-full-network`: six faults, at five times what it carries | 1 | 0 |
+| `faults-on-busy-drives` | 2 | 1 |
+| `pools-apart`, `pool-is-retired`, and `faults-amid-upkeep` with two pools | 3 | 0 |
+| Stories at random with two pools, and `full-drives` alone | 4 | 1 |
+| `keys-amid-faults`: eight new keys to the permits | 2 | 0 |
+| Stories with `--moves`: 112 moves, 17 of them called off | 5 | 2 |
+| `spread-amid-faults`: 15 faults during a move | 2 | 0 |
+| Scripts that show earlier bugs, without those that need release 1 | 133 | 3 |
+
+- The upgrade's failure kept every promise, but a request waited 3.7 s at a load of 430.
+- **A server's loss on busy drives made the cluster thrash.** Each drive did 300 requests a second. Reads queued until sound drives counted as hung, 218 times, and one stall lasted 63 s. That run was stopped.
+  With the gate on a slow drive's reads (`read_gate.rs`), only the drive that had hung was called so in `status`. But stalls in a failure still lasted 5 to 16 s, against 0.6 s without one, and five probations began. That was at a load of 270 to 430, and has not been traced.
+- **On such drives, one reader of a scattered volume is slower than under release 3.** `qemu-img convert` took 13 to 19 s for 16 MiB, and not 5 or 6, in eight runs each at 7744b099c. The drives need 4.5 s.
+- **The trash keeps a full drive's writes waiting,** for up to 124 s in the random run. The eight seconds for a purge begin again whenever the drive has had any room. Release 3 does the same. It is a known issue.
+- Of the runs with moves, one had a staggered cut in a pool without a fourth server, and rightly needed an operator. In the other the keeper took "still exists", in a refusal about etcd, for its export's end.
+  A sixth run, with second faults, was stopped before its record had been judged.
+- Two of the scripts are open bugs of release 3: small trims, and empty terabytes that slow a backup. One was not reached, as before.
+
+Following the guide to pools showed two ways to lift a quota by a slip: renaming a tier, and spelling it in a second way. Both are now refused.
+
+The quick pool's commits, from one run of `pools-apart` at 500 a second. The machine's load sets the p99, so this could show only a large effect.
+
+| The slow pool | p50, ms | p99, ms |
+|---|--:|--:|
+| Has one light guest, three times | 0.9 to 1.1 | 6.1 to 8.7 |
+| Is full | 1.2 | 8.3 |
+| Rebuilds a server | 1.1 | 6.5 |
+| Is dark | 0.9 | 5.7 |
+| Is flooded through the same gateway | 2.2 | 12.0 |
+| Is flooded, and dark or frozen | 0.7 to 1.1 | 5.4 to 6.2 |
+
+**What is left.**
+
+- The flooded row doubled. Whether that is the shared lane or the shared cores was not traced.
+- No move met a full pool, an accepted loss or a real QEMU. No reload had enough volumes to spread its openings.
+- A folder's guard goes by the path as it is spelt, so a link or `..` leads beneath a bare mount point. By reading, so does a namesake's backup that lies there.
+- `volume create` in a tier without drives waits 15 s, and then says that it may have acted. `--hypervisor` takes a mistyped name without a word.

@@ -1,7 +1,7 @@
 # Why one failover in eleven was late
 
 `stalls_stay_within_their_budgets` allows 10 of its 100 seeds to miss their targets: 30 ms for a killed server, and 150 ms for a silent server, rack or drive. The true rate was 8 to 10%,
-so any change that dealt the seeds anew failed the test about one time in five. [We had blamed seals.](bug-seals-double-the-wait-for-a-hung-drive.md) The test and its budgets are unchanged.
+so any change that dealt the seeds anew failed the test about one time in five. [We had blamed seals.](bugs/seals-double-the-wait-for-a-hung-drive.md) The test and its budgets are unchanged.
 
 ## The causes
 

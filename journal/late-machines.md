@@ -1,7 +1,5 @@
 # Machines that are always late
 
-**What was built here [is not in the product yet](work-that-waits.md).**
-
 ## The problem
 
 On borrowed machines a commit's p50 was about ten times the bare program's, and its p99 was seconds at loads that the fleet could carry. We timed each part of a commit, and switched each wait off in turn.

@@ -6,17 +6,17 @@ Separate model runs listed these, from reading release 2 and its journal. "Read"
 
 | Lead | Where |
 |---|---|
-| A token is forgotten after a purge, a move or 16 rollbacks | [Tokens](bug-token-creates-a-second-volume.md) |
-| `map confirm` succeeds on one manager's word, and gives up drives with lost managers | [`map confirm`](bug-map-confirm.md) |
-| A clone that is attached to be flattened is detached after `volume uri` | [Flattening](bug-flattening-detaches-a-hypervisors-clone.md) |
-| Racks' names with look-alike letters count as two | [Names](bug-names-pass-for-others.md) |
-| A restarted manager's wrong date purges the trash | [Dates](bug-wrong-date-purges-the-trash.md) |
-| A finished delete is called cancelled after an undelete | [Jobs](bug-finished-job-is-called-cancelled.md) |
+| A token is forgotten after a purge, a move or 16 rollbacks | [Tokens](bugs/token-creates-a-second-volume.md) |
+| `map confirm` succeeds on one manager's word, and gives up drives with lost managers | [`map confirm`](bugs/map-confirm.md) |
+| A clone that is attached to be flattened is detached after `volume uri` | [Flattening](bugs/flattening-detaches-a-hypervisors-clone.md) |
+| Racks' names with look-alike letters count as two | [Names](bugs/names-pass-for-others.md) |
+| A restarted manager's wrong date purges the trash | [Dates](bugs/wrong-date-purges-the-trash.md) |
+| A finished delete is called cancelled after an undelete | [Jobs](bugs/finished-job-is-called-cancelled.md) |
 | `gateway remove` races with an attach | `of_an_attach_and_the_removal_of_its_gateway_only_one_succeeds` |
 | Losing etcd amid an edit of several records rebuilds only some | A joint snapshot was the one that mattered: `a_rebuild_keeps_all_of_a_joint_snapshot_or_none`. The rebuild mends a clone's parent (read). |
 | An original ties with its clone, and a rebuild never hears of a clone or records a duplicate's medium | [Starts](an-earlier-start-has-no-voice.md), and `take_drives` (read) |
 | A parent that was purged before a rebuild keeps its space | `a_parent_purged_before_a_rebuild_goes_with_its_last_clone` |
-| A drive with no free row takes no posted delete | [Rows](bug-no-row-for-posted-deletes.md) |
+| A drive with no free row takes no posted delete | [Rows](bugs/no-row-for-posted-deletes.md) |
 
 ## Open, with an expected failure
 

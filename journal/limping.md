@@ -99,7 +99,7 @@ On builds from `ae260f9` on:
 | `stall` | 13,787 | 3 | In each, the fault came while the balancer was changing the group's record. |
 | `congested` | 368 | 1 | Seed 3014: the link stayed full, but the guests' backlog took about 6 s to drain, against 5. |
 
-The stalls had three causes, which [have since been dealt with](bug-stalls-outlast-their-budgets.md):
+The stalls had three causes, which [have since been dealt with](bugs/stalls-outlast-their-budgets.md):
 
 - A copy withholds its vote until its last activation is durable, and is asked again only after 50 ms. That breaks the budget when a server is killed just after a change of config.
 - A drive that has just turned slow is waited for in two peerings in a row, 450 ms each, since nothing is remembered from one config to the next.
@@ -162,7 +162,7 @@ of members, so we suspect the machines. In the slow drive's run on seven machine
 fault began, so that figure shows little. Under the limp that comes and goes, no group changed members more than once on one machine, or three times on seven.
 In one run of the thin link on one machine, a healthy drive was left out as well, and a group changed members five times.
 
-**That needs cores to spare.** On a host that was up to three times overloaded, the thin link was found as quickly, but [5 runs of 14 missed the target](bug-failovers-feed-themselves.md#a-thin-link), and the worst had 28 times the calm p99.
+**That needs cores to spare.** On a host that was up to three times overloaded, the thin link was found as quickly, but [5 runs of 14 missed the target](bugs/failovers-feed-themselves.md#a-thin-link), and the worst had 28 times the calm p99.
 
 **The first seconds are not covered.** Until the limper is out, guests wait for it. On one machine the longest wait of any request was 30 to 60 ms
 under loss or pauses, up to 170 ms under delay, and 1.7 to 4.3 s behind the thin link, which carries about half of what that server needs.

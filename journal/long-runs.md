@@ -136,8 +136,8 @@ Only the first has been traced and mended, and no long run has followed that. Re
 
 | Seeds | What happens |
 |---|---|
-| 30051017057 | **A wrong answer, since mended.** A backup read zeros from a snapshot. One of its blocks was rotten, so the read waited for a repair. The other copy had applied the volume's delete meanwhile, and answered that the block was absent, which was pasted into the read. We first blamed a slow node of the index, and added a check for a delete that only hid this trigger. [bug-late-survivor-reads-zeros.md](bug-late-survivor-reads-zeros.md) has the true cause and its fix. |
-| 30021020190, 30072003338 | **A flush succeeds although too few copies are reachable**, 68 and 98 ms after they were lost. Both are in the `migrations` profile. Both are within the time for which a gateway may answer an empty flush by itself. The checker objects because the same guest had an unanswered write, which we suspect was waiting for a handover. **Since explained:** [the checker took two QEMUs for one guest](bug-flush-succeeds-without-copies.md). |
+| 30051017057 | **A wrong answer, since mended.** A backup read zeros from a snapshot. One of its blocks was rotten, so the read waited for a repair. The other copy had applied the volume's delete meanwhile, and answered that the block was absent, which was pasted into the read. We first blamed a slow node of the index, and added a check for a delete that only hid this trigger. [bugs/late-survivor-reads-zeros.md](bugs/late-survivor-reads-zeros.md) has the true cause and its fix. |
+| 30021020190, 30072003338 | **A flush succeeds although too few copies are reachable**, 68 and 98 ms after they were lost. Both are in the `migrations` profile. Both are within the time for which a gateway may answer an empty flush by itself. The checker objects because the same guest had an unanswered write, which we suspect was waiting for a handover. **Since explained:** [the checker took two QEMUs for one guest](bugs/flush-succeeds-without-copies.md). |
 | 30073002778 | A volume or snapshot comes or goes, in a run that loses the map. |
 | 30020005184, 30032023782, 30035025754, and nine like them | An operator's command is refused. |
 | 30048003759, 30055007582, 30061024348 | The managers do not answer. |
@@ -152,19 +152,19 @@ were seed 717 on simulated drives, seed 719 with `--drive-kind cached`, and seed
 
 ## Seeds from 9100000, while the last fixes were made
 
-Every profile was run in turn, on ten builds from `73cc1422` to `037050e3`, and 20 of 30,233 seeds failed. None of the last 1,892 did, which are all that had [the block beneath a write](bug-survivors-rotten-tail.md) kept.
+Every profile was run in turn, on ten builds from `73cc1422` to `037050e3`, and 20 of 30,233 seeds failed. None of the last 1,892 did, which are all that had [the block beneath a write](bugs/survivors-rotten-tail.md) kept.
 Another 478 seeds from 9200000 were limps, most of them thin links, and two of those failed. A seed means the same only on the same build, so one that passes later proves little.
 
 | Profile and seeds | What failed | Cause |
 |---|---|---|
 | `disaster` 9100008, 9100089, 9100114, 9100288, 9100304, 9100487, 9100544, 9100833 | A surplus copy is never erased. | Two causes in the rules for erasure, mended by `120bc9e5` and `2fdad9ea`. We did not trace each seed. |
-| `migrations` 9100164, 9100288, 9100407, 9100487 | A migrating guest is not answered. | The destination had [an old receipt](bug-old-receipt-proves-nothing.md) for a group in which it served nothing. We traced the first two. |
-| `snapshots` 9100054, `mixed` 9100832 | The drives never confirm the map. | By reading, [replaced drives kept their votes](bug-failed-drives-confirm-an-old-map.md) until one more was lost. `23125c88` votes them out at once, and `aa008bfb` has the operator confirm the map in more cases. |
-| `mixed` 9100875, 9101185 | A group waits for an operator. | [The survivor of two drives was held back](bug-survivor-of-two-is-held.md). |
-| `attrition` 9100031 | A group peers for ever. | [Its recruit was never counted](bug-recruit-waits-for-the-dead.md). |
-| `strained` 9100078, 9100090 | A limp slows the guests. | The new story of [a thin link beside a probation](bug-thin-link-is-waited-for.md), before its fix. |
+| `migrations` 9100164, 9100288, 9100407, 9100487 | A migrating guest is not answered. | The destination had [an old receipt](bugs/old-receipt-proves-nothing.md) for a group in which it served nothing. We traced the first two. |
+| `snapshots` 9100054, `mixed` 9100832 | The drives never confirm the map. | By reading, [replaced drives kept their votes](bugs/failed-drives-confirm-an-old-map.md) until one more was lost. `23125c88` votes them out at once, and `aa008bfb` has the operator confirm the map in more cases. |
+| `mixed` 9100875, 9101185 | A group waits for an operator. | [The survivor of two drives was held back](bugs/survivor-of-two-is-held.md). |
+| `attrition` 9100031 | A group peers for ever. | [Its recruit was never counted](bugs/recruit-waits-for-the-dead.md). |
+| `strained` 9100078, 9100090 | A limp slows the guests. | The new story of [a thin link beside a probation](bugs/thin-link-is-waited-for.md), before its fix. |
 | `strained` 9100022 | Primaries moved for slow gateways. | The check was wrong: the balancer had moved one. |
-| `limp` 9200816, 9201400 | A server with a thin link is not convicted. | [It passed for a path](bug-thin-link-is-waited-for.md#a-thin-link-that-passed-for-a-path-for-ever). |
+| `limp` 9200816, 9201400 | A server with a thin link is not convicted. | [It passed for a path](bugs/thin-link-is-waited-for.md#a-thin-link-that-passed-for-a-path-for-ever). |
 
 We also read the replica's rules for leases, takeovers and checks under partitions, and found no fault. 150 runs each held one of ten kinds of partial partition for 30 s, in one direction or both. Guests were always served.
 The first pause was at most 1 s. A gateway that cannot reach a group's first member then waits about 0.5 s again every 13 s, when the lead is handed back.
@@ -177,7 +177,7 @@ On `9cd4036a`, none of 5,930 seeds of all profiles failed. The reviews in this j
 |---|---|---|
 | `attrition` 8300424 | The rebuilt map differs. | The check was wrong: its own operator removed a drained drive between the two listings. It now allows for that. We did not replay the seed on that build. |
 | `reshape` 4 | The managers do not answer. | A server was removed while it still had a vote. [The review of operations](review-operations.md) has the fix. |
-| `migrations` 8800494 | A destination is refused. | [A known issue](bug-stale-source-outranks-its-destination.md), which a fix brought in. |
+| `migrations` 8800494 | A destination is refused. | [A known issue](bugs/stale-source-outranks-its-destination.md), which a fix brought in. |
 
 ## Seeds from 410000000
 
@@ -185,14 +185,14 @@ Fresh seeds of all profiles, on three builds:
 
 | Code | Seeds | Failed | Which |
 |---|--:|--:|---|
-| `bee96b77` | 8,013 from 410000000 | 1 | 410000230: [a rebuild was called needless too soon](bug-rebuild-is-called-needless-too-soon.md), which has since been fixed. |
+| `bee96b77` | 8,013 from 410000000 | 1 | 410000230: [a rebuild was called needless too soon](bugs/rebuild-is-called-needless-too-soon.md), which has since been fixed. |
 | `7f9f0a43` | 7,704 | 0 | |
 | `20fa78c7` | 10,118 from 430000000 | 1 | 430003824: a migrated guest got `EIO`. |
 
 **Seed 430003824 was the simulator's mistake, but tracing it found a real bug.** The owner reported its writer, and lost power before that was recorded. A guest at the destination flushed, and the restarted owner named an earlier
-writer. The report was then recorded, and passed for a new writer's. A real gateway would have [held that guest's handshake](bug-unheard-writer-overtakes-nobody.md) until the owner had heard of it, by when such a report is either
+writer. The report was then recorded, and passed for a new writer's. A real gateway would have [held that guest's handshake](bugs/unheard-writer-overtakes-nobody.md) until the owner had heard of it, by when such a report is either
 recorded or out of date. The simulator held nobody. It now asks the lane, as the gateway's process does, and no excuse was added or widened. The hold changes every seed that migrates, so we also switched it on only just before
-that power cut. The guest then waited for 93 ms, and the seed passed. But the real gateway [did not hold a destination that started during a handover](bug-destination-greeted-during-a-handover.md), which has been fixed.
+that power cut. The guest then waited for 93 ms, and the seed passed. But the real gateway [did not hold a destination that started during a handover](bugs/destination-greeted-during-a-handover.md), which has been fixed.
 
 With both changes, none of 3,000 seeds of `migrations` from 450000000 failed, and `migrations_under_faults` still catches its five planted bugs.
 
@@ -210,7 +210,7 @@ On `af4dcf1b`, 4 of 16,734 seeds of all profiles failed, with 409,874 whole-clus
 
 | Seed | What failed | Cause |
 |---|---|---|
-| 470006818 | A copy is left alone without cause. | It passes since [a fix for that very failure](bug-trusted-drive-is-overruled.md). We did not trace this seed. |
-| 470009267 | The cluster does not become healthy. | [A discarded copy is left alone again](bug-discarded-copy-is-left-alone-again.md), which is open. |
+| 470006818 | A copy is left alone without cause. | It passes since [a fix for that very failure](bugs/trusted-drive-is-overruled.md). We did not trace this seed. |
+| 470009267 | The cluster does not become healthy. | [A discarded copy is left alone again](bugs/discarded-copy-is-left-alone-again.md), which is open. |
 | 470012145 | A sound drive fails. | By reading, the simulator's mistake: that drive had been misdirecting half of its writes, and no longer had a superblock. Not mended. |
 | 470009823 | The simulator panics. | Its plot `old-map-is-changed` needs a volume of two groups, and this one had one. Not mended. |

@@ -7,7 +7,7 @@ real size. If the survivor was lost in that time, the group was lost too, even w
 that took ten minutes to reach every rack, 96 of 1,920 groups were in that state when the site went dark.
 
 An old copy has every write up to the moment it was dropped, and the witness has every write since, so the data was nearly all there.
-[The replica's README](../crates/core/replica/README.md#when-the-survivor-is-lost) has the rules that now join them.
+[The replica's README](../docs/design/current-copies.md#can-partial-copies-make-a-whole) has the rules that now join them.
 
 ## Choices
 

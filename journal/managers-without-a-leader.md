@@ -83,4 +83,4 @@ figures. It changed these things.
 
 **Left open.** Attaching thousands of volumes at once to servers that are short of cores feeds on itself: each slow stream asks the other
 copies and the managers for its route, and primaries move for gateways that only seem cut off. The command attaches in waves of 250,
-which is a way round and not a cure. ([The primaries have since been dealt with](bug-failovers-feed-themselves.md).) `status` still runs on the thread that handles proposals.
+which is a way round and not a cure. ([The primaries have since been dealt with](bugs/failovers-feed-themselves.md).) `status` still runs on the thread that handles proposals.

@@ -34,7 +34,7 @@ partly different machines and older code.
 
 What remains is that a congested *path* makes a healthy copy look four times slower than the others. It is dropped, catches up over the
 same path, and is dropped again. Filling 64 volumes at once on each of 94 gateways caused 62 GB of such catching up. No data was wrong,
-but "a busy cluster drops nobody" holds only while it is evenly busy. [It no longer does](bug-failovers-feed-themselves.md) in the simulator.
+but "a busy cluster drops nobody" holds only while it is evenly busy. [It no longer does](bugs/failovers-feed-themselves.md) in the simulator.
 
 Attaching was no trouble: 12,762 volumes were created and attached in 32 s on 95 machines, with three callers on each.
 

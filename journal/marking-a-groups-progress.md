@@ -1,6 +1,6 @@
 # Marking a group's progress
 
-A design with a model, `testing/model/src/marks.rs`. [The bugs that it ends](bug-two-rolled-back-drives-overrule-the-late-third.md) have the tests and the cost.
+A design with a model, `testing/model/src/marks.rs`. [The bugs that it ends](bugs/two-rolled-back-drives-overrule-the-late-third.md) have the tests and the cost.
 
 A separate model run that tested the store put two of three drives back to images taken since their last start, and cut the gateway's power. They served 2,048 flushed blocks as older data, and went on after the intact third had returned.
 Only a running gateway's receipt showed that.
@@ -43,7 +43,7 @@ A mark is a lower bound that only rises, so it needs no consensus: any manager's
 
 - We meant to treat a mark like another drive's `settled`, in `exposes`. That would have stalled an old image which a witness can roll forward. The mark is tested against the history that the rolling ends in.
 - What an epoch began with is not always saved. If a drive that it waited for is no longer counted, it can be undone until the epoch numbers an operation. It is marked only then.
-- The design had receipts in shared memory for any successor. That is a store on every commit, and it takes away the only remedy for [a receipt that is too old to check](bug-old-receipt-proves-nothing.md), which is a restart.
+- The design had receipts in shared memory for any successor. That is a store on every commit, and it takes away the only remedy for [a receipt that is too old to check](bugs/old-receipt-proves-nothing.md), which is a restart.
 
 ## The windows that remain
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Checks](bug-flush-succeeds-without-copies.md) tripled commit p99 at Harrowgate's load, from 1.42 to 4.45 ms. On fast drives a write is durable before its guest can
+[Checks](bugs/flush-succeeds-without-copies.md) tripled commit p99 at Harrowgate's load, from 1.42 to 4.45 ms. On fast drives a write is durable before its guest can
 flush, and the flush then paid for a check: 12 messages for a commit. Each empty flush took six more, and there are three of those for each commit.
 
 ## The roofline

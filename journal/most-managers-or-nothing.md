@@ -1,7 +1,7 @@
 # Most managers, or nothing
 
-**The problem.** With two etcds and a split network, one manager [listed volumes as they had been](bug-manager-beyond-a-split-shows-old-volumes.md), and
-[gave leases to a copy that the other side had dropped](bug-a-survivor-beyond-a-split-answers-reads.md), whose old gateway then read stale data. The second entry proves that no design avoids this while one
+**The problem.** With two etcds and a split network, one manager [listed volumes as they had been](bugs/manager-beyond-a-split-shows-old-volumes.md), and
+[gave leases to a copy that the other side had dropped](bugs/a-survivor-beyond-a-split-answers-reads.md), whose old gateway then read stale data. The second entry proves that no design avoids this while one
 manager alone may grant a lease and two may take a volume over. We had kept the lone manager. We now give it up: in the documented layout, etcd is down whenever two managers' machines are.
 
 **The rule.** Whatever could be stale rests on most managers, and so does whatever makes it stale.

@@ -1,11 +1,12 @@
 # Moving a volume while it is in use
 
-**This is designed and modelled, and nothing is built.** No figure here was measured, apart from the model's. It needs [pools](pools.md) first.
+**This is built, for attached and detached volumes, and so is spreading.** [The guide](../docs/guides/moving-a-volume.md) says how it is used. The code [departs from the model](#where-the-code-departs-from-the-model) in a few places,
+and [some checks are left](#what-is-left).
 
 ## The problem
 
-A volume keeps the groups that it was created with. So it cannot go to faster or newer drives, and it gets `ENOSPC` once its 16 groups are full, however empty the
-others are. A clone and a flattening give it new groups, but with the guest stopped, and without its snapshots or its chain of backups.
+A volume kept the groups that it was created with. So it could not go to faster or newer drives, and it got `ENOSPC` once its 16 groups were full, however empty the
+others were. A clone and a flattening give it new groups, but with the guest stopped, and without its snapshots or its chain of backups.
 
 A move must keep the name, URI, serial, snapshots, clones and backups. It may pause the guest for 30 ms, and should cost by the data that the volume holds. It must survive
 a power cut, a migration and a lost etcd at any step, and it can be cancelled. Four facts stand in the way:
@@ -47,10 +48,11 @@ changed to another body's without reading the data, and damage on the way still 
 A cancel cannot be cancelled, and no move begins until the last one's body is purged. So a volume has at most two bodies, and three runs of layers.
 
 **Carrying** is done by each of the goal's primaries, with no gateway. It lists the source's objects, reads them, and numbers ordinary writes, as a merge does. Once three counted copies
-have them, it reads them back, and compares a digest of each layer with the source's. It then raises `carried_below` in its fence. That is the only progress, so a rebuilt map just asks again.
+have a piece, it reads that back, and compares it with what the source gave. It then moves the cursor `carried` in its fence. That is the only progress, so a rebuilt map just asks again.
+Pieces have 16 blocks, and both ends pace them as they would a catch-up's.
 
 **When to turn is policy,** and the model allows any moment. A move between pools turns when the first round is carried and the holder's streams are open. Until then the guest does not depend on the
-goal, and a cancel costs nothing. A volume that has outgrown its groups turns at once, since the source has no room for another layer. It gets a multiple of its groups, so that each has one source.
+goal, and a cancel costs nothing. One that is being spread, or whose source lacks headroom, turns at once, since there is no room for another layer. It gets the groups that a new volume of its size would.
 
 **The guest does not pause.** Requests under way end in the old layer, and new ones go to streams that are already open. No step waits for a manager.
 
@@ -72,7 +74,7 @@ These are the 24 of `Rule` in `testing/model/src/moves`. For each, a test leaves
 | | A flush waits for both bodies. A retained write is resent to its layer's home. | A saved write is lost. |
 | | It reads the other body on a stream, and not as a clone's parent. | After a cut, the read overtakes a resend. |
 | Readers | Each body is asked only for the layers whose home it is. | An older layer hides a newer. |
-| | One that finds a body erased waits for a new grant. | It gets an error, as a clone does today. |
+| | One that finds a body erased waits for a new grant. | It gets an error. |
 | Carrying | A layer is sealed only once vacated, and is given out only once sealed. | A write is left behind, or a snapshot changes. |
 | | The source first stops its merges and refuses older orders. Managers order none. | A block drops into a layer that is already carried. |
 | | Nor do they until the other body is erased. | See below. |
@@ -110,48 +112,82 @@ None has a violation, and no search has everything at once. The suite's share is
 - **We thought that a late order to copy could undo a merge.** The model found no such run, because by then its source is erased. The rule is still needed, for an answer that was read before that.
 - The first search reported a lost write that was the model's own mistake: it let a gateway release a resend that a seal had refused.
 
-### What it leaves out
+### Where the code departs from the model
 
-The simulator must cover these. Each has a rule that is argued, and not checked.
+These were argued, and are exercised by the simulator and by directed tests. The model was not changed to match.
+
+| The code | Why |
+|---|---|
+| Exports and clones only ever read the main body. A snapshot that is taken after the turn is ready only at the end. | No reader but the holder then needs two bodies. |
+| A move is first only **planned**: it has its id and groups, and no new layer. That begins once any merge has ended. | Servers need no way to stop a merge. Gaps spare the body from the transaction that draws its id. |
+| Before the turn, the stage `Turning` is saved in the old body. | A rebuild that cannot read the new body then knows that it may lack writes, and leaves the volume unclaimed. The model's rebuild hears every drive. |
+| A rebuild takes a volume for deleted only if all the bodies of its newest entry are erased. It ignores a delete that names no body as late as the latest main one. | A rebuild without the new pool may have taken the end for a delete. |
+| A delete in mid-move purges the body that takes no writes first. | So the last entry to go is the one that tells of both. |
+| Pieces are compared, and not digests of layers. | The cursor can then resume in the middle of a layer. |
+
+### What it leaves out
 
 | | The rule |
 |---|---|
-| Several groups, and spreading | The end needs every group of the goal. A rebuild's doubt counts the groups of both bodies. |
-| Leases. A read of two bodies is one step. | A purge counts as done only once its epoch is older than the lease, since a deposed primary could still answer. |
-| Damage at the source | As for a flattening: wait while any drive may have the block, and then carry a marker. After an accepted loss, absent blocks are carried as given up. |
-| A goal that loses copies after the comparison | The end passes the gate of `decide/erasure.rs`: three copies serve in the config that was verified. An accepted loss there before the end starts the carrying again. |
+| Several groups, and spreading | The end needs every group of the goal. Each lists those of the source's groups that can hold its objects. A rebuild's doubt counts the groups of both bodies. |
+| Leases. A read of two bodies is one step. | A source's primary gives its last page only once its epoch is older than the lease, since a deposed primary could still answer. |
+| Damage at the source | As for a flattening: wait while any drive may have the block, and then carry a marker. |
+| An accepted loss | Such a volume does not begin to move. Before the turn, the move cancels itself. After it, the volume stays in both bodies. |
+| A goal that loses copies after the comparison | The turn, the end and the purge each need three counted copies to serve in every group of the goal. |
 | Trims and patches | Above another body, a trim leaves a marker and a patch fetches its block, as in a clone. |
 | A half-refused write, which pins its layer in a full source | The gateway insists on it at the turn, as it does for a handover. |
-| A hostile gateway | A permit for the goal names only the layers whose home that is. |
-| Flattening, which writes a sealed layer | It and a move refuse each other. A clone that is flattening from a moving parent starts again when that ends. |
-| Rollbacks, growth, joint snapshots, the trash, a second move | A new layer's home is the last one's. Growth applies to both bodies. The trash cancels a move. |
+| A hostile gateway | A permit lets a layer be written only in its home. |
+| Flattening, which writes a sealed layer | It and a move refuse each other. A clone that is flattening follows its parent's move. |
+| Rollbacks, growth, joint snapshots, the trash, a second move | A new layer's home is the last one's. Growth applies to both bodies. The trash cancels a move that has not turned. |
 | A dark pool | Between the turn and the end, a new holder needs both. So does a read that falls through. |
-| etcd is lost between the two purges of a delete | The second body may be found with no entry. It is listed as unclaimed, and stays. |
 
-## What it will cost
+## Where it is
+
+Paths are under `crates/`. All new bytes belong to release 4.
+
+| | Code | Tests |
+|---|---|---|
+| Bodies and homes | `base/map/src/body.rs` | |
+| The steps, spreading and the job | `core/manager/src/{decide/moves,decide/jobs/moving,mirror/moves,map_rebuild/moved}.rs` | `core/manager/tests/manager/moves.rs` |
+| Carrying | `base/wire/src/carrying.rs`, `core/replica/src/copy/primary/{carrier,giver}.rs` | Only through the simulator and real clusters |
+| The holder, and readers | `core/gateway/src/volume/{bodies,layers}.rs` | `core/gateway/tests/lane/bodies.rs` |
+| The command | `holdfast/src/commands/moves.rs` | `holdfast/tests/cluster/moves.rs` |
+
+The simulator's profiles `moves` and `lostmoves` borrow the stories of other profiles, while [a colleague](../testing/sim/src/mover.rs) keeps moving volumes and cancels some of the moves. No other profile has any.
+
+## What it costs
+
+The first two were measured in the simulator's virtual time, by the tests in `testing/sim/src/story/moves/tests.rs`. Nothing has been timed on real drives, and no move has carried more than about 0.5 GB.
+
+| | |
+|---|---|
+| A database's guest, moved to a slow pool and back, in three seeds | Its commits' p99 was 6.9, 16.2 and 6.3 ms on the way there, and lower on the way back. At rest in the slow pool it is 6.7, 15.7 and 6.7 ms. No request waited over 22 ms. |
+| The same data in a volume of 16 GiB, and of 8 TiB | Both took 14 writes and 1.09 s. |
+| A volume that was created at 10 MiB and grown to 1,027, which is 70% of a pool of 96 drives of 64 MiB. One run of real processes on simulated drives, written at full speed. | It went from 16 groups to 63 unaided, and took all its data in 43 s. Ten writes got `ENOSPC` and were repeated, since such drives fill in seconds. Without spreading, it stopped for good at 816 MiB. |
 
 These are calculated.
 
-- A volume of 275 GB in four groups takes about 8 minutes at a catch-up's 145 MiB/s for each, and is then read once more.
+- A volume of 275 GB in four groups takes about 8 minutes at a catch-up's 145 MiB/s for each, and is read once more.
 - What the guest overwrites during the first round takes room in the source, as under a snapshot, and is copied too.
 - Deleted snapshots give no room back until the move is over. If the source is dark after the end, that lasts until it returns or is given up.
 - After the end, every reader needs a new grant. Managers wait up to ten seconds for them before the purge, so that none waits for a manager.
 
-## The plan
+## What building it showed
 
-Each piece should take under an hour. All new bytes belong to release 4, or to the first that is not frozen. Paths are under `crates/`. The command is offered only in piece 9.
+No run has lost a write or given a wrong answer.
 
-| | Piece | Files | Its tests, from the first merge |
-|--:|---|---|---|
-| 1 | `Body`, with one for each volume. Whatever is sent to a server takes its id and groups from there. | `base/map/src/{body,volume,permit}.rs`; the 35 uses of `spec.groups` in `core/manager`; `core/gateway/src/{volume,permits.rs,relay/visit.rs}` | No behaviour changes, so seeds give the same traces. Golden bytes. |
-| 2 | A body's id may differ from its volume's. Entries are filed under it, gaps count it, and checksums are changed at the stream. Retained writes keep their format. | `base/block/src/checksum.rs`; `core/manager/src/mirror/{intents,deletes,provisions,permits}.rs`, `map_rebuild/recovery.rs`; `core/gateway/src/stream` | The simulator gives half of its new volumes another id, in **every** profile. Each rule about gaps and the map gets a directed test and a planted bug. |
-| 3 | Two bodies: begin, cancel and end, with no turn. Merges are held, and the retired body is purged. | `core/manager/src/decide/{moves,layers}.rs`, `mirror/{history,soundness}.rs`; `core/replica/src/copy/primary/layer_tasks.rs` | `testing/sim/src/story/moves.rs` begins and cancels in the stories of snapshots, churn and rebuilt maps. The auditor finds no body that the map lacks. |
-| 4 | Carrying, with a gate that paces the source too. A fence's row is nearly full, so `carried_below` takes the place of `newest_writer`. | `core/replica/src/copy/primary/carry.rs`, sharing `layer_merge/{pass,piece}.rs`; `context/pace.rs`; `shard/gate.rs`; `base/wire` | A cut at each operation. An empty 8 TiB costs as many requests as an empty 16 GiB. A late answer. Rot at the source. |
-| 5 | Comparing, the turn and the end, for detached volumes | `carry/verify.rs`; `core/manager/src/decide/{moves,erasure}.rs` | Every snapshot is read before and after. A garbled copy, a goal that fills, and a goal that loses a drive. |
-| 6 | Exports and clones follow. Today a clone's sources can only end, and a parent that is gone is an error. | `core/gateway/src/{volume/layers.rs,parent_read.rs,sealed}`; `core/manager/src/mirror/grants.rs` | A reader that is cut off from the managers through the purge. An increment across a move. |
-| 7 | The holder has streams to two bodies | `core/gateway/src/volume/{bodies,stripes,flushes,thin}.rs` | In `tests/lane`, the model's run for each rule about the holder, and a kill at each store. |
-| 8 | Attached volumes turn, and turn back | `decide/moves.rs`; `core/gateway/src/volume/unfinished.rs` | Moves join the random operators of every profile. In virtual time, no request waits for the turn. A full source. |
-| 9 | The job, `volume move`, the API, quotas in both tiers, Cinder's retype, and the guide | `core/manager/src/decide/jobs`, `api`; `holdfast/src/commands/volume` | `testing/independent/tenant.py` moves at random. PostgreSQL through a power cut. Commit p99 beside a move. |
-| 10 | Spreading: a move within the pool, which managers begin when a volume's share outgrows its drives | `decide/{moves,volumes}.rs`, `diagnosis/drives.rs` | A volume that has grown a hundredfold fills 70% of its pool. |
+- **A rebuild that prefers the entry with the latest main body would lose data.** An end that was saved and then overtaken by a cancel would win. That was found by reasoning, and entries are ordered by version.
+- **Spreading at first never began for a volume of most of its pool.** It was counted twice, so the pool passed for a thin one. A volume that is filling its groups is now spread however thin the pool is.
+- **A gateway that heard of the end and of a new layer at once** showed its new permit to the body that it had left, whose server logged a refusal. Two of 196 seeds found that.
+- A volume that never moves is not affected: 15 seeds of five other profiles gave the same digests with and without this code.
 
-Pieces 4 and 7 can be built side by side, once 3 is there. From then on, volumes that have never been attached can already be [placed again](one-check-for-many-volumes.md#what-is-left).
+## What is left
+
+- **A loss that is accepted between the turn and the end leaves the volume in both pools for good.** It can still be read, and must be copied to a new volume. Carrying the absent blocks as given up would end that.
+- Between the turn and the end, a snapshot is not ready, and reads do not look ahead over empty space.
+- A guest that fills a grown volume faster than it is spread gets `ENOSPC` for a while.
+- The model should gain the departures above, and above all a rebuild that does not hear every drive.
+- The two profiles have had only some hundreds of seeds. They have no upgrades, and their volumes are never spread, so only real clusters test that.
+- No fuzzer is aimed at a carrier's messages, and no test retypes a Cinder volume to a tier that exists.
+- A fetch's time is not told to the steering of background work, as a catch-up's is.
+- Volumes that have never been attached could now be [placed again](one-check-for-many-volumes.md#what-is-left).

@@ -14,4 +14,4 @@ Four losses of backups came from taking a listing, or a write's success, for the
 `faults.rs` fails each call of a create, a prune and a restore in turn, in ten ways, and each read of the source. It repeats the command, and restores every listed backup.
 It uses only calls that efef992c has. There, all five tests fail: with the hole, with a prune that commits a part which has vanished, with a restore of an older backup, and twice with a catalog that lacks its copy.
 
-A share that is not mounted when a command starts [was dealt with later](bug-unmounted-folder-looks-new.md).
+A share that is not mounted when a command starts [was dealt with later](bugs/unmounted-folder-looks-new.md).

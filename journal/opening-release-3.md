@@ -10,7 +10,7 @@
 | Record it when a manager first finds etcd empty | An emptied etcd looks the same, and may belong to a cluster in the middle of its upgrade. |
 | Wait until every process is up, as `upgrade finish` does | One manager that starts late would silently leave a new cluster at release 2. A late process that is older is refused instead, and has no data to lose. |
 
-The first attempt [overlooked gateways](bug-founding-shuts-out-a-running-old-gateway.md).
+The first attempt [overlooked gateways](bugs/founding-shuts-out-a-running-old-gateway.md).
 
 **The simulator** now founds odd seeds at release 3, so that its fixes meet faults. Even seeds are founded at release 2 and mix the builds, as all did before.
 

@@ -1,6 +1,6 @@
 # Pools of drives
 
-**Pools, tiers, quotas and deletion are built. An electorate for each pool is only [designed and modelled](#a-dark-pool), and so are [moves between pools](moving-a-volume.md).** [The guide](../docs/guides/pools.md) says how pools are used.
+**Pools, tiers, quotas and deletion are built. So are [moves between pools](moving-a-volume.md). An electorate for each pool is only [designed and modelled](#a-dark-pool).** [The guide](../docs/guides/pools.md) says how pools are used.
 
 ## The problem
 
@@ -56,6 +56,9 @@ The fleet's own records draw sixteen groups from each pool in turn, and any one 
 
 We also lost a build to our own assumption that every drive is news. A manager drops the news of its first load, so one that had restarted never surveyed any pool. Three tests and 5 of 57 seeds showed it. After the fix, seeds 0 to 495 passed, 94 of them with two pools and 67 with one named pool.
 
+A manager that had restarted on an emptied etcd once told a new volume's caller that its tier did not exist, which is a final answer. Every other call is refused as unavailable while the map has no groups, but creations
+are decided in batches, which lacked that check. Seed 77 of `lostmap` found it. No tier was lost.
+
 ## Isolation, measured
 
 `testing/sim/src/story/pools.rs` runs four databases on three servers with datacenter NVMe, beside a pool of six servers whose drives take 2 ms. All guests share one lane.
@@ -87,7 +90,7 @@ A lane still shares three things between pools. They come from reading, and none
 With at most 16 groups, one volume got `ENOSPC` while half of 96 drives were empty. It now gets up to 256, so that none has over 128 GiB of it or a quarter of a drive.
 They are taken in passes: no drive gets another share while some group's drives all have fewer. The rule of a quarter at first applied to every volume, and gave thin ones on small drives hundreds of groups. It now applies only while the pool could hold all its volumes in full.
 
-A volume that is grown keeps its groups, so it can still fill their drives. `status` then names it. Only a move can mend that.
+A volume that is grown keeps its groups, so it can still fill their drives. `status` then names it. [A move](moving-a-volume.md) spreads it.
 
 ## A dark pool
 

@@ -2,7 +2,7 @@
 
 **The problem.** A delete takes effect in etcd before it is saved, because full groups may be unable to save anything until it has made room. Groups began to erase as soon as a quorum of drives had noted the map's version.
 That stopped an old etcd from being confirmed, but told a rebuild nothing. So a rebuild that missed the first erasure listed a volume of which a part gave errors. A second rebuild then took the gap for proof, and deleted the volume under its guest.
-A [second etcd](bug-embargo-is-evaded.md) showed it first. By reading, one is enough: a primary erases its own copy, and then goes dark together with etcd.
+A [second etcd](bugs/embargo-is-evaded.md) showed it first. By reading, one is enough: a primary erases its own copy, and then goes dark together with etcd.
 
 | Option | Result |
 |---|---|
@@ -29,4 +29,4 @@ The mark, the primary's report and the job that finished such deletes are gone.
 It found no way for a rebuild to delete a volume that has been used since, or to list one that is half erased. It ran no new test.
 
 One doubt is left. The list takes up to eight rows of a drive's metadata, out of the 32 that fences leave spare. A drive with none left cannot keep it, and then notes no version.
-If most drives were so, no delete could free a row. Writing the rows at a drive's first start would rule that out. [Rows are now kept for them](bug-no-row-for-posted-deletes.md).
+If most drives were so, no delete could free a row. Writing the rows at a drive's first start would rule that out. [Rows are now kept for them](bugs/no-row-for-posted-deletes.md).

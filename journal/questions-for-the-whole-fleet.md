@@ -39,7 +39,7 @@ With all gates open and one shard saturated there were 434 takeovers, so the gat
 **Beyond 2 ms, a commit takes two rounds.** A write is answered when all copies hold it, and its flush then finds that word too old. To confirm that this is the cause, a trial build let word last 100 ms.
 On 24 machines with no empty flushes, p50 / p99 fell from 36 / 81 ms to 12 / 47, and with them it carried 76% of the bare program's most. That weakens promise 5, so it was only a trial.
 
-**At full size, questions about late answers kept the network full.** [That has its own entry](bug-questions-keep-a-network-full.md).
+**At full size, questions about late answers kept the network full.** [That has its own entry](bugs/questions-keep-a-network-full.md).
 
 ## Our mistakes
 

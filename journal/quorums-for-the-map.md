@@ -10,7 +10,7 @@ start number that the groups had already passed (seed 3090003790 at d023cb1), so
 
 All three have one cause. We had a rule for how many drives must *answer*, and none for how many must *know*.
 [old-maps.md](../docs/design/old-maps.md#two-quorums) describes the rules that we have now. The thresholds below have since
-[become plain majorities](bug-two-of-six-servers-stop-all-writes.md).
+[become plain majorities](bugs/two-of-six-servers-stop-all-writes.md).
 
 ## Options
 

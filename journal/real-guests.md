@@ -87,10 +87,10 @@ a failed test now prints the end of every log, the guest's console included, and
 seconds, with the groups that are silent. If that line is absent, no request was waiting in the gateway.
 
 Since then the guest says on its console which command it has begun. And before a test gives up on a guest, it prints QEMU's `query-status` and
-`query-blockstats`, and the tasks that the guest's kernel has blocked. [A cause that fits](bug-emulated-guest-misses-an-interrupt.md) was found later.
+`query-blockstats`, and the tasks that the guest's kernel has blocked. [A cause that fits](bugs/emulated-guest-misses-an-interrupt.md) was found later.
 
 We later ran the whole failed test 31 more times, one at a time, as `holdfast-lab guests --seed 1 --cuts 3 --kinds everything`. That is 93 cuts, on 32 cores with a
-load average of 30 to 170. The code had [the strict rule for flushes](bug-flush-succeeds-without-copies.md). Every run passed, in under three minutes, so this
+load average of 30 to 170. The code had [the strict rule for flushes](bugs/flush-succeeds-without-copies.md). Every run passed, in under three minutes, so this
 showed nothing either.
 
 A further 33 runs of the same command on 73cc1422, under a load average of 25 to 230, all passed too.

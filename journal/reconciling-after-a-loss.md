@@ -1,7 +1,7 @@
 # Reconciling groups with the map after a loss or a rebuild
 
-**The problem.** Managers told a group each fact once, and four bugs came of that. A group that went on from an old copy [brought a deleted volume back](bug-deleted-volume-returns-after-a-loss.md),
-[never let a flattening end](bug-flatten-hangs-after-a-loss.md), and [served a deleted snapshot](bug-accept-loss-forgets-fences.md). And a delete under another etcd could [begin behind the back of a rebuild](bug-embargo-is-evaded.md), whose map then listed a volume that gave errors.
+**The problem.** Managers told a group each fact once, and four bugs came of that. A group that went on from an old copy [brought a deleted volume back](bugs/deleted-volume-returns-after-a-loss.md),
+[never let a flattening end](bugs/flatten-hangs-after-a-loss.md), and [served a deleted snapshot](bugs/accept-loss-forgets-fences.md). And a delete under another etcd could [begin behind the back of a rebuild](bugs/embargo-is-evaded.md), whose map then listed a volume that gave errors.
 
 **The rule.** Each manager goes through the volumes of a group that has lost data, and tells it all that the map records of them, until it has answered.
 It keeps its progress in memory, and starts again when it restarts or the group has another primary. So nothing depends on a manager's having seen the loss happen.

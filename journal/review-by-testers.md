@@ -9,24 +9,24 @@ Four began on `9b12225d`, each with one part. After that, a new testing model at
 
 | Part | New bugs | The worst |
 |---|--:|---|
-| The core | 4 | [A merge made a passing read error final](bug-merge-makes-read-errors-final.md). [A late drive passed for replaced](bug-late-drive-passes-for-replaced.md). |
-| Clients | 11 | [A migration let a deposed guest in again](bug-migration-lifts-a-bar.md). [An old URI read another snapshot](bug-old-uri-reads-another-snapshot.md). |
-| The operator's tools | 7, two of them among those 11 | [A failed import deleted another volume](bug-import-deletes-another-volume.md). [A delete took a new snapshot](bug-delete-takes-a-new-snapshot.md). |
+| The core | 4 | [A merge made a passing read error final](bugs/merge-makes-read-errors-final.md). [A late drive passed for replaced](bugs/late-drive-passes-for-replaced.md). |
+| Clients | 11 | [A migration let a deposed guest in again](bugs/migration-lifts-a-bar.md). [An old URI read another snapshot](bugs/old-uri-reads-another-snapshot.md). |
+| The operator's tools | 7, two of them among those 11 | [A failed import deleted another volume](bugs/import-deletes-another-volume.md). [A delete took a new snapshot](bugs/delete-takes-a-new-snapshot.md). |
 | Every promise, under random faults | 0 | Three known issues showed, in 312 runs with over 9 million requests. |
 
-Random faults again found nothing. Every find began with reading the code. Five of their suspicions were reproduced later, among them [a removal that gave blocks up](bug-first-removal-gives-blocks-up.md) and
-[fences that an accepted loss forgot](bug-accept-loss-forgets-fences.md).
+Random faults again found nothing. Every find began with reading the code. Five of their suspicions were reproduced later, among them [a removal that gave blocks up](bugs/first-removal-gives-blocks-up.md) and
+[fences that an accepted loss forgot](bugs/accept-loss-forgets-fences.md).
 
 ## The testing models of the fixes
 
-Each of the eleven found something: a hole in a fix, a regression, or an older bug beside it. Each bug's entry has its review. The worst regression was that [drives which wait after a boot were overruled](bug-opening-drive-passes-for-absent.md), so that guests read old data.
-Three fixes for clients over TCP [each brought a lesser bug](bug-tcp-guest-passes-for-gone.md), because a gateway cannot know such a client again.
+Each of the eleven found something: a hole in a fix, a regression, or an older bug beside it. Each bug's entry has its review. The worst regression was that [drives which wait after a boot were overruled](bugs/opening-drive-passes-for-absent.md), so that guests read old data.
+Three fixes for clients over TCP [each brought a lesser bug](bugs/tcp-guest-passes-for-gone.md), because a gateway cannot know such a client again.
 
-Nobody attacked the very last change, by which [one unheard survivor holds up no other group](bug-trusted-drive-is-overruled.md).
+Nobody attacked the very last change, by which [one unheard survivor holds up no other group](bugs/trusted-drive-is-overruled.md).
 
 ## The last checks
 
-All ran on `af4dcf1b`. After it the product changed in two small places: [`trust-survivor`](bug-trusted-drive-is-overruled.md) and [a killed TCP client](bug-tcp-guest-passes-for-gone.md#a-client-that-is-killed).
+All ran on `af4dcf1b`. After it the product changed in two small places: [`trust-survivor`](bugs/trusted-drive-is-overruled.md) and [a killed TCP client](bugs/tcp-guest-passes-for-gone.md#a-client-that-is-killed).
 They shared 32 cores with the test suite and with each other.
 
 | Check | Result |
@@ -36,7 +36,7 @@ They shared 32 cores with the test suite and with each other.
 | A testing model's own unscripted faults, seeds 52000 to 52015 | 0 of 16 failed |
 | [Fresh seeds](long-runs.md#seeds-from-470000000) of all profiles, for 30 minutes at a low priority | 4 of 16,734 failed |
 | The 70 original reproductions, three times | 59, 58 and 59 kept, and none broken |
-| The fuzzers, one process each | `gateway` found nothing in 30 minutes. `catalog` [found a run that never ends](bug-false-route-never-settles.md) after about 22. |
+| The fuzzers, one process each | `gateway` found nothing in 30 minutes. `catalog` [found a run that never ends](bugs/false-route-never-settles.md) after about 22. |
 | [The simulated fleet](../docs/scale.md) of 300 servers, seed 0 | No promise broken. 43 groups lost two drives, 11 waited for an operator, and none needed `accept-loss`. A rack's cut took 533 ms, and so missed its budget. |
 | `scripts/check-package`, `scripts/demo` | Passed |
 

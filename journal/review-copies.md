@@ -7,9 +7,9 @@ We read the replica's primary and member, the scrub, and the managers' `erasure.
 
 | Suspicion | Shown by | Fix |
 |---|---|---|
-| `accept-loss --discard-newer` goes round the gate | Real processes | [The copy is let go instead](bug-discard-erases-the-last-copy.md) |
-| A merge moves a marker while a drive that was let go has the block | Real processes | [It waits](bug-merge-moves-a-marker-too-soon.md) |
-| An overruled drive is forgotten, or was a witness and never named | The managers' tests | [No name makes way](bug-overruled-drive-is-forgotten.md) |
+| `accept-loss --discard-newer` goes round the gate | Real processes | [The copy is let go instead](bugs/discard-erases-the-last-copy.md) |
+| A merge moves a marker while a drive that was let go has the block | Real processes | [It waits](bugs/merge-moves-a-marker-too-soon.md) |
+| An overruled drive is forgotten, or was a witness and never named | The managers' tests | [No name makes way](bugs/overruled-drive-is-forgotten.md) |
 
 ## What held
 
@@ -40,7 +40,7 @@ simulator's mistake. Its eager operator removed a drained drive, as `status` adv
 
 - **The simulator's excuses.** Every line that was removed made it stricter: a lost write is no longer forgiven, nor is any error in an exposed group, and one cap went from 20% to 12%. Five excuses are new. Each is
   tied to its own cause and capped, and one of them stands for a known issue.
-- **`clean_flushes_cause_no_drive_io`** now allows as many written blocks as there are probes, since idle drives are [probed with writes](bug-idle-drive-hangs-on-writes.md). It still allows no barrier and no FUA.
-- **The judge of the advice to overwrite** [passes over a block](bug-status-confuses-layers.md) if one above it is intact nowhere. That could be a stale drive's marker, but a volume with such a layer
+- **`clean_flushes_cause_no_drive_io`** now allows as many written blocks as there are probes, since idle drives are [probed with writes](bugs/idle-drive-hangs-on-writes.md). It still allows no barrier and no FUA.
+- **The judge of the advice to overwrite** [passes over a block](bugs/status-confuses-layers.md) if one above it is intact nowhere. That could be a stale drive's marker, but a volume with such a layer
   gets only the advice to read first, and the block above is judged for itself.
 - **`vhost-drops-its-pin`** also switches a second guard off. With only that guard off its test passes, so the test does fail for the pin.

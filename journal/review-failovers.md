@@ -2,7 +2,7 @@
 
 A model run that had neither written nor reviewed them read the changes to the manager, to the records of groups and to the primary's side of a failover, and then the gateway's latest changes to migration.
 
-**What broke.** With an even number of managers, [two pairs of copies could each go on](bug-survivor-waits-for-every-manager.md) in the halves of a split cluster. A scripted test showed it, and it is fixed.
+**What broke.** With an even number of managers, [two pairs of copies could each go on](bugs/survivor-waits-for-every-manager.md) in the halves of a split cluster. A scripted test showed it, and it is fixed.
 
 **What held,** by reading alone.
 - A manager has acted on a drop before it sends it, and one that restarts is not counted until the rivals have been heard again.

@@ -9,16 +9,16 @@ In the manager: visits, attachments, tenures, snapshots, clones and grants.
 
 | | Kind |
 |---|---|
-| [A destination of an earlier visit went on](bug-dismissed-destination-goes-on.md), in three more ways than the known one | Lost data |
-| [A stale source outranked its destination](bug-stale-source-outranks-its-destination.md). The argument that this had no fix was wrong. | Lost data |
-| [A destination that the managers had not heard of could not be overtaken](bug-destination-is-not-announced.md) | Lost data |
-| [A guest that had been cut off passed for gone](bug-cut-off-guest-passes-for-gone.md) | Lost data |
-| [A refused resend left half a write in a snapshot](bug-refused-resend-leaves-its-half.md) | Wrong answer |
+| [A destination of an earlier visit went on](bugs/dismissed-destination-goes-on.md), in three more ways than the known one | Lost data |
+| [A stale source outranked its destination](bugs/stale-source-outranks-its-destination.md). The argument that this had no fix was wrong. | Lost data |
+| [A destination that the managers had not heard of could not be overtaken](bugs/destination-is-not-announced.md) | Lost data |
+| [A guest that had been cut off passed for gone](bugs/cut-off-guest-passes-for-gone.md) | Lost data |
+| [A refused resend left half a write in a snapshot](bugs/refused-resend-leaves-its-half.md) | Wrong answer |
 | A read that the last owner had left unanswered was put behind a later write of the same bytes, once the volume had come. That broke promise G5. Such reads now go first (`handover-reorders-a-read`). | Wrong answer |
-| [A volume stayed behind its guest](bug-volume-stays-behind-its-guest.md) | Stall |
+| [A volume stayed behind its guest](bugs/volume-stays-behind-its-guest.md) | Stall |
 
-It found two more. [A writer that the managers never hear of](bug-unheard-writer-overtakes-nobody.md) has been fixed since. The other is a known issue:
-[a destination that has the volume before its guest](bug-destination-starts-before-its-source.md#a-destination-that-has-the-volume-before-its-guest).
+It found two more. [A writer that the managers never hear of](bugs/unheard-writer-overtakes-nobody.md) has been fixed since. The other is a known issue:
+[a destination that has the volume before its guest](bugs/destination-starts-before-its-source.md#a-destination-that-has-the-volume-before-its-guest).
 
 **What held.** These were only read, and not tried.
 
@@ -29,4 +29,4 @@ It found two more. [A writer that the managers never hear of](bug-unheard-writer
 - The vhost-user rings' markers, and pins across a stop of the ring.
 
 **The simulator.** Seed 8800314 of `migrations` failed, before these fixes too. A second guest won the volume, and both hosts then lost power in turn. The guest that then booted
-[may be refused](bug-visitor-stays-until-dismissed.md), since its host was not invited. But the simulator did not see that the volume had moved, because its operator had looked at it in between. It now does.
+[may be refused](bugs/visitor-stays-until-dismissed.md), since its host was not invited. But the simulator did not see that the volume had moved, because its operator had looked at it in between. It now does.

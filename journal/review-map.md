@@ -7,10 +7,10 @@ Each suspicion was then tried, by a scripted test or on real processes.
 
 | What was tried | Result |
 |---|---|
-| A rebuild in a stale etcd, while the other side of a live fork serves | [Commands that had succeeded were undone](bug-rebuild-undoes-the-other-etcds-commands.md) |
-| A delete that only a minority hears of, and then a restored etcd | [A new volume was lost](bug-unnoted-delete-takes-another-volume.md) |
-| A rebuild without the drives that went on in the other part of a split | [An old record was called certain](bug-rebuild-trusts-a-drop-that-never-served.md) |
-| The guide's advice for "two unrelated groups" | [Moves stood still for ever](bug-estranged-copy-goes-unnamed.md), and the next rebuild was refused |
+| A rebuild in a stale etcd, while the other side of a live fork serves | [Commands that had succeeded were undone](bugs/rebuild-undoes-the-other-etcds-commands.md) |
+| A delete that only a minority hears of, and then a restored etcd | [A new volume was lost](bugs/unnoted-delete-takes-another-volume.md) |
+| A rebuild without the drives that went on in the other part of a split | [An old record was called certain](bugs/rebuild-trusts-a-drop-that-never-served.md) |
+| The guide's advice for "two unrelated groups" | [Moves stood still for ever](bugs/estranged-copy-goes-unnamed.md), and the next rebuild was refused |
 | The guide's advice for two histories | A gateway sent its unflushed writes of one history to the other. The guide now stops the gateways, and detaches by force |
 | A manager that remembers the losing side of a fork | It asks for a rebuild that the others call needless. It now also says to restart it. This was only read |
 

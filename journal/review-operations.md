@@ -8,13 +8,13 @@ A model run that had written none of this code asked whether advice can destroy 
 
 | | Kind |
 |---|---|
-| [A planned drain gave a drive up as soon as it went dark](bug-drain-gives-up-a-drive-that-goes-dark.md), and `remove` gave up blocks unasked | Lost data |
-| [A copy in maintenance never caught up beside a lone survivor](bug-copy-in-maintenance-is-not-called-back.md), and its server could be called safe to stop | Too few copies |
-| [A removed server was switched off with its vote](bug-removed-server-keeps-its-vote.md) | Stall |
-| [A drain that was under way was told to add drives](bug-drain-and-maintenance-mislead.md) | Wrong advice |
-| [A cured server's drives were convicted on its old evidence](bug-thin-link-is-waited-for.md#a-cured-servers-drives-were-convicted-on-its-old-evidence) | Churn |
-| [New servers stayed empty](bug-new-servers-stay-empty.md) | Stall |
-| [Dissolving and evening out undo each other](bug-dissolving-undoes-evening-out.md) | Loop |
+| [A planned drain gave a drive up as soon as it went dark](bugs/drain-gives-up-a-drive-that-goes-dark.md), and `remove` gave up blocks unasked | Lost data |
+| [A copy in maintenance never caught up beside a lone survivor](bugs/copy-in-maintenance-is-not-called-back.md), and its server could be called safe to stop | Too few copies |
+| [A removed server was switched off with its vote](bugs/removed-server-keeps-its-vote.md) | Stall |
+| [A drain that was under way was told to add drives](bugs/drain-and-maintenance-mislead.md) | Wrong advice |
+| [A cured server's drives were convicted on its old evidence](bugs/thin-link-is-waited-for.md#a-cured-servers-drives-were-convicted-on-its-old-evidence) | Churn |
+| [New servers stayed empty](bugs/new-servers-stay-empty.md) | Stall |
+| [Dissolving and evening out undo each other](bugs/dissolving-undoes-evening-out.md) | Loop |
 
 **What held.** These were only read.
 
@@ -26,4 +26,4 @@ A model run that had written none of this code asked whether advice can destroy 
 **The tests of space and of copysets** were compared with those of 9a97a448, since lines had been removed. They are no looser. The known bug of a merge that stops half way became a test of the same story, which waits for the merge to end without first deleting
 the other volume. The long test of copysets kept its checks, and changed only which failure it expected.
 
-**The review of these fixes**, by reading, found one hole, which [is mended](bug-drain-gives-up-a-drive-that-goes-dark.md). It came before the fix of the removed server's vote.
+**The review of these fixes**, by reading, found one hole, which [is mended](bugs/drain-gives-up-a-drive-that-goes-dark.md). It came before the fix of the removed server's vote.

@@ -8,7 +8,7 @@ sockets and unflushed writes.
 **What broke.**
 
 - The server's unit waits for the network and not for drives, and a drive that appeared later was never opened. That is mended in the server, and `scripts/check-package` now tries it.
-- [Removing the package kept libvirt from starting any guest](bug-hook-outlives-its-package.md).
+- [Removing the package kept libvirt from starting any guest](bugs/hook-outlives-its-package.md).
 - The guide to upgrading went on to install the package everywhere although its formats differed. It now stops there.
 
 **What held.**

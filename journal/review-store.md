@@ -16,7 +16,7 @@ It found nothing, in the suite's seeds or in 1,500 others.
 - The memory of all tails is bounded too, by the rows that a checkpoint can save and by its share of the journal.
 - A replay can take a block further back than the running store did, if that had settled unasked. That now needs a tail of 4,096 changes, and never goes further than the caller asked.
 
-**What broke.** A [full drive kept nothing](bug-full-drive-keeps-nothing.md), which was known. It is fixed, also for [a drive without free rows](bug-drive-without-free-rows.md).
+**What broke.** A [full drive kept nothing](bugs/full-drive-keeps-nothing.md), which was known. It is fixed, also for [a drive without free rows](bugs/drive-without-free-rows.md).
 
 ## Full drives, the journal and ownership
 
@@ -24,14 +24,14 @@ It found nothing, in the suite's seeds or in 1,500 others.
 
 **What broke.**
 
-- An owner [that could not reach its device](bug-two-servers-share-a-device.md#an-owner-that-could-not-reach-the-device) kept its lease for ever. That is fixed.
-- One [suspended merge](bug-merges-stop-half-way.md#a-merge-that-is-suspended) could stop the others on a drive of any size. It now takes a small drive, or 64 such groups.
+- An owner [that could not reach its device](bugs/two-servers-share-a-device.md#an-owner-that-could-not-reach-the-device) kept its lease for ever. That is fixed.
+- One [suspended merge](bugs/merges-stop-half-way.md#a-merge-that-is-suspended) could stop the others on a drive of any size. It now takes a small drive, or 64 such groups.
 
 ## Known bugs that were looked at again, and left
 
 | Bug | Why |
 |---|---|
-| [A write that is held up](bug-two-servers-share-a-device.md#a-write-that-is-held-up) | The argument stands. To be safe, a new owner would have to shun for ever every block that the old one might be writing. |
-| [An idle drive that hangs only on barriers](bug-idle-drive-hangs-on-writes.md) | Only a barrier can show it. To find it within a second, every idle drive would need several a second, and a slow one would pass for a hang. One every few seconds would still break the promise. No data is at risk. |
-| [Overwrites that outrun a merge](bug-overwrites-outrun-a-merge.md) | Writes already wait while room is on its way. A write that waited for a merge which has yet to begin would hold up the seal of its own layer, and would wait for ever without managers. |
-| [A group with far larger entries](bug-sparse-copy-is-begun-for-ever.md) | It needed a new format, and has since been fixed. |
+| [A write that is held up](bugs/two-servers-share-a-device.md#a-write-that-is-held-up) | The argument stands. To be safe, a new owner would have to shun for ever every block that the old one might be writing. |
+| [An idle drive that hangs only on barriers](bugs/idle-drive-hangs-on-writes.md) | Only a barrier can show it. To find it within a second, every idle drive would need several a second, and a slow one would pass for a hang. One every few seconds would still break the promise. No data is at risk. |
+| [Overwrites that outrun a merge](bugs/overwrites-outrun-a-merge.md) | Writes already wait while room is on its way. A write that waited for a merge which has yet to begin would hold up the seal of its own layer, and would wait for ever without managers. |
+| [A group with far larger entries](bugs/sparse-copy-is-begun-for-ever.md) | It needed a new format, and has since been fixed. |

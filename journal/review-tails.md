@@ -6,9 +6,9 @@ This one looked for what the reviews of [witnesses](review-witnesses.md), [the s
 
 | Finding | Now |
 |---|---|
-| A witness [took saved writes back](bug-witness-misses-four-epochs.md#it-took-saved-writes-back) if only a break showed where its epoch had ended | Fixed |
-| Without a break it [kept a cut-off write](bug-witness-misses-four-epochs.md#it-kept-a-cut-off-write), which was known | Fixed, and since then on a successor too |
-| A full successor or recruit [waits for room](bug-full-drive-keeps-nothing.md#the-last-writes-are-held-twice) that it does not need | Narrowed, and open with a test |
+| A witness [took saved writes back](bugs/witness-misses-four-epochs.md#it-took-saved-writes-back) if only a break showed where its epoch had ended | Fixed |
+| Without a break it [kept a cut-off write](bugs/witness-misses-four-epochs.md#it-kept-a-cut-off-write), which was known | Fixed, and since then on a successor too |
+| A full successor or recruit [waits for room](bugs/full-drive-keeps-nothing.md#the-last-writes-are-held-twice) that it does not need | Narrowed, and open with a test |
 
 ## What held
 

@@ -3,7 +3,7 @@
 The reviewing model took the part of a hypervisor, a former holder, a clone's host and a thief with a revoked credential, and read the fixes in
 this area: permits and their ends, passes, attestations, both doors, the budgets and quotas, relays, tokens, the steady clock and the API's guard.
 
-**What broke.** [A manager that had missed a revocation](bug-manager-misses-a-revocation.md), in two ways.
+**What broke.** [A manager that had missed a revocation](bugs/manager-misses-a-revocation.md), in two ways.
 
 **What held, by reading alone.**
 

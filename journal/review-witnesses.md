@@ -1,17 +1,17 @@
 # A hostile review of witnesses, succession and unsaved tails
 
-The reviewing model wrote none of the fixes that were reviewed: [an old copy and a witness](bug-staggered-cut-two-dead-drives-lose-group.md), [deltas before the epoch](bug-both-copies-are-lost-before-the-delta.md),
-[stretches](bug-witness-forgets-its-earlier-delta.md), [the rotten tail](bug-survivors-rotten-tail.md), and how a copy [takes writes back](bug-block-beneath-a-cut-off-write.md).
+The reviewing model wrote none of the fixes that were reviewed: [an old copy and a witness](bugs/staggered-cut-two-dead-drives-lose-group.md), [deltas before the epoch](bugs/both-copies-are-lost-before-the-delta.md),
+[stretches](bugs/witness-forgets-its-earlier-delta.md), [the rotten tail](bugs/survivors-rotten-tail.md), and how a copy [takes writes back](bugs/block-beneath-a-cut-off-write.md).
 
 ## What broke
 
 | Finding | Shown by | Now |
 |---|---|---|
-| A successor [waited for ever](bug-successor-asks-for-a-deleted-volume.md) if a volume had been deleted during the outage | Real processes, 3 runs of 3 | Fixed |
-| A successor [kept the marker of a cut-off write](bug-block-beneath-a-witnesss-write.md), by which a repair could bring that write back | A unit test | Fixed |
-| A new rule [for full drives](bug-full-drive-keeps-nothing.md) settled a cut-off write once the lineage had forgotten its epoch | Reading | Fixed |
+| A successor [waited for ever](bugs/successor-asks-for-a-deleted-volume.md) if a volume had been deleted during the outage | Real processes, 3 runs of 3 | Fixed |
+| A successor [kept the marker of a cut-off write](bugs/block-beneath-a-witnesss-write.md), by which a repair could bring that write back | A unit test | Fixed |
+| A new rule [for full drives](bugs/full-drive-keeps-nothing.md) settled a cut-off write once the lineage had forgotten its epoch | Reading | Fixed |
 | Managers gave up a drive that was only late to appear, and with it the block beneath a rotten tail | Reading | Fixed |
-| A write that [rots on two copies](bug-survivors-rotten-tail.md#a-write-that-rots-on-two-copies) | A unit test | Open |
+| A write that [rots on two copies](bugs/survivors-rotten-tail.md#a-write-that-rots-on-two-copies) | A unit test | Open |
 
 ## What held, by reading
 
@@ -30,6 +30,6 @@ None of 1,300 seeds lost a block or gave a wrong answer. The plot `earlier-witne
 ## What was noticed and left
 
 - After a restart, a successor or a recruit takes up to a second of saved writes for unsettled, and needs room for those blocks twice. Beyond its reserve it waits until a volume is deleted.
-  That is now [a known issue](bug-full-drive-keeps-nothing.md#the-last-writes-are-held-twice).
+  That is now [a known issue](bugs/full-drive-keeps-nothing.md#the-last-writes-are-held-twice).
 - More than four epochs after a break, `shared_with` ignores where that break ended its epoch. A witness that is named again then vouches for less than it holds.
-  That could lose a group, and [is fixed](bug-witness-misses-four-epochs.md).
+  That could lose a group, and [is fixed](bugs/witness-misses-four-epochs.md).

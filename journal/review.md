@@ -44,8 +44,8 @@ not serve, and kept running its copies' roles. It now fails, with a message that
   group then waits until the other copy returns or the drive has room. These notes are now called rows of metadata, and the bug is open:
   `known_bug_a_counted_recruit_runs_out_of_rows_of_metadata` shows such a copy take the last row and never finish. That its group waits is by reading, and a recruit that
   takes long may now become a witness instead. A fix must know how many fences are to come before it chooses the recruit, which changes the protocol. We have not built one.
-- Two paths to one device, on *different* threads or servers, both write to it until the later displaces the earlier. This has since been fixed for [threads](bug-two-paths-to-one-drive.md) and for [servers](bug-two-servers-share-a-device.md).
-- When a gateway shows that a group lacks saved writes, only that lane is refused. Other gateways' volumes are served. This has [since been fixed](bug-group-forgets-that-it-is-behind.md).
+- Two paths to one device, on *different* threads or servers, both write to it until the later displaces the earlier. This has since been fixed for [threads](bugs/two-paths-to-one-drive.md) and for [servers](bugs/two-servers-share-a-device.md).
+- When a gateway shows that a group lacks saved writes, only that lane is refused. Other gateways' volumes are served. This has [since been fixed](bugs/group-forgets-that-it-is-behind.md).
 
 ## Suspicions that were unfounded
 
@@ -340,8 +340,8 @@ that takes one rack after another.
 
 ### Read, and not fixed
 
-These have since been dealt with: [the first](bug-missed-history-is-overtaken.md), [the last](bug-rebuild-is-called-needless.md), [forks](bug-both-sides-of-a-live-fork-change-one-volume.md),
-[horizons](bug-late-transaction-repeats-a-version.md) and [the second survey](bug-map-confirm-is-forgotten.md).
+These have since been dealt with: [the first](bugs/missed-history-is-overtaken.md), [the last](bugs/rebuild-is-called-needless.md), [forks](bugs/both-sides-of-a-live-fork-change-one-volume.md),
+[horizons](bugs/late-transaction-repeats-a-version.md) and [the second survey](bugs/map-confirm-is-forgotten.md).
 
 - A group that was rebuilt in doubt keeps its config, so that a later one is noticed when it turns up. But managers go on raising that
   config, for instance to add a member, and so can overtake the evidence. The guide promised a refusal, and now says what to do instead.
@@ -413,7 +413,7 @@ did not make that change checked it.
 With the code of `pruned-objects-return` switched on, it fails with wrong data.
 
 **But the old test's failure was a warning.** It was also what showed that deleted snapshots give their space back while a server is away. That is no longer true
-of a cluster with a standby, and the wait can be endless: [a rebuild can wait for merges that wait for it](bug-rebuild-waits-for-merges.md). That now has a test
+of a cluster with a standby, and the wait can be endless: [a rebuild can wait for merges that wait for it](bugs/rebuild-waits-for-merges.md). That now has a test
 of its own, which stops failing if merges do not wait.
 
 The same reviewing model read four more changes, and ran none of them.
@@ -427,7 +427,7 @@ The same reviewing model read four more changes, and ran none of them.
 
 ## A planted bug that a second guard hid
 
-`surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
+`surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bugs/returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
 
 ## Changes to tests that came with the owner's mark
@@ -454,7 +454,7 @@ A reviewing model who had not written them found each as strict as before.
 | The simulator | It no longer excuses a flattening that does not end. A clone's lost block is excused if an ancestor's same block has been. |
 
 One change is looser. When a power cut makes the simulator boot a guest anew, that guest may now be refused if the one that it replaces might have been. A
-second reviewing model found that a guest with no rival is judged as before, and that the change reflects [a real cost](bug-visitor-stays-until-dismissed.md) of the fix.
+second reviewing model found that a guest with no rival is judged as before, and that the change reflects [a real cost](bugs/visitor-stays-until-dismissed.md) of the fix.
 ## The tests that changed with the electorate
 
 A reviewing model who wrote none of them read these, and found each as strict as before.
@@ -494,15 +494,15 @@ its replacement forgives only that one cause, as an excuse that is counted and c
 
 | Check | How it had been loosened | Now |
 |---|---|---|
-| A migration's source | The operator waited until it had opened its disk, so the other order was never tried. | The wait is gone. In 9 of 1,200 seeds the destination starts first and is refused, which is [a known issue](bug-destination-starts-before-its-source.md). `started-first` forgives that refusal, and all data is judged as ever. **This is still looser than the old check,** for as long as the bug is open. |
-| A guest that is booted after its rival's host has lost power | It took over the excuse of the guest that it replaced. | It inherits nothing. It may be refused only if its host has really lost the volume (`uninvited`, 2 of 1,200 seeds). The old check forbade even that, but a host that has lost a volume [must not take it back uninvited](bug-visitor-stays-until-dismissed.md). Once invited, a guest there has no excuse. |
-| A copy that is left alone after `trust-survivor` | Allowed if the system's own record and report said that it had more. | The two drives' images must say so too (`left-alone`). The old check forbade it altogether, but such a copy [cannot know](bug-returning-drive-misses-a-young-image.md) that its last writes were never saved. |
+| A migration's source | The operator waited until it had opened its disk, so the other order was never tried. | The wait is gone. In 9 of 1,200 seeds the destination starts first and is refused, which is [a known issue](bugs/destination-starts-before-its-source.md). `started-first` forgives that refusal, and all data is judged as ever. **This is still looser than the old check,** for as long as the bug is open. |
+| A guest that is booted after its rival's host has lost power | It took over the excuse of the guest that it replaced. | It inherits nothing. It may be refused only if its host has really lost the volume (`uninvited`, 2 of 1,200 seeds). The old check forbade even that, but a host that has lost a volume [must not take it back uninvited](bugs/visitor-stays-until-dismissed.md). Once invited, a guest there has no excuse. |
+| A copy that is left alone after `trust-survivor` | Allowed if the system's own record and report said that it had more. | The two drives' images must say so too (`left-alone`). The old check forbade it altogether, but such a copy [cannot know](bugs/returning-drive-misses-a-young-image.md) that its last writes were never saved. |
 | A forced detach's wait | 2 s, less the most that any clock of the seed might gain. | A full 2 s by the clock of the manager that answered. For a true clock that is the old check, and for a slow one it is stricter. |
 | `churn` overcrowds a drive | Always under the shipped timers. | Under the seed's own timers again. Only with erratic drives and timers that are ten times too short may a copy be dropped (`straggled`). The whole step is then repeated with the shipped timers, and no excuse. |
 | A refused decision | Any decision, after any drive had failed. | Only `trust-survivor`, after a harmed drive of that very group has failed, and only if `status` then withdraws the advice (`advice-overtaken`). |
 | An error during a storm | Any block of an exposed group. This had always been so. | Only a block that [no drive which writes wait for had](simulating-a-real-site.md#errors-during-a-storm). |
 
-Since [a dark drive keeps its copy](bug-let-go-drive-erases-the-last-copy.md) until it is released, the simulator caught `old-copy-erased-unasked` in only one seed of 360. That planted bug now switches off both
+Since [a dark drive keeps its copy](bugs/let-go-drive-erases-the-last-copy.md) until it is released, the simulator caught `old-copy-erased-unasked` in only one seed of 360. That planted bug now switches off both
 guards. The managers' own test still shows the first alone.
 
 ## A large fleet's volumes are created in batches
@@ -517,10 +517,10 @@ and batches make placement harder if anything. The same reviewing model agreed t
 | The `twolost` plots and `an_old_copy_and_a_witness_make_up_for_two_dead_drives` no longer wait for a delta | Stricter. |
 | `delta/tests.rs`: the tests of the head and of an early seal now concern the widening of a delta | As strict. Their planted bugs are still caught. |
 | The model of witnesses has no exception for a missing delta, and has lost the rule that a delta ends with its epoch | Stricter. That state can no longer arise in it. |
-| The simulator lets a copy be left alone after `trust-survivor` if its head is beyond the trusted one | Looser by design. It tests exactly [the new rule](bug-returning-drive-misses-a-young-image.md). |
+| The simulator lets a copy be left alone after `trust-survivor` if its head is beyond the trusted one | Looser by design. It tests exactly [the new rule](bugs/returning-drive-misses-a-young-image.md). |
 ## Writes that are half done, and resends that have no room
 
-A model run that did not write [these](bug-restart-forgets-a-write-that-waits-for-space.md) [fixes](bug-resend-holds-back-trims.md) read them, and attacked them with
+A model run that did not write [these](bugs/restart-forgets-a-write-that-waits-for-space.md) [fixes](bugs/resend-holds-back-trims.md) read them, and attacked them with
 tests of the lane. That found a lost write and a panic in the first, both since mended, and nothing in the second.
 
 | Changed test | Verdict |
@@ -540,7 +540,7 @@ A model run that did not write these changes read them.
 | `lost-file` detaches by force, as the failed volume advises, once its guest has tried a flush | As strict. |
 | Guests over TCP use the full name half of the time | It adds a case. |
 | `half-written-without-memory` frees the memory once its snapshot is taken, since such writes now wait for it | As strict. The snapshot is judged as before. |
-| After `trust-survivor`, the operator runs `accept-loss --discard-newer` if `status` advises it, before health is demanded | **Looser** about health. It is accepted as a cost of [leaving such drives alone](bug-returning-drive-misses-a-young-image.md), and excuses no read. |
+| After `trust-survivor`, the operator runs `accept-loss --discard-newer` if `status` advises it, before health is demanded | **Looser** about health. It is accepted as a cost of [leaving such drives alone](bugs/returning-drive-misses-a-young-image.md), and excuses no read. |
 
 One more change has had no second reader. `flush-after-a-freeze` no longer waits for health between its freezes while `--second-fault` keeps a drive slow, as
 `discards` already did not. Its flushes are judged as before, and health is still demanded at the end of the round.

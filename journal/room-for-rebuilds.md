@@ -49,4 +49,4 @@ when it is short of room, unless a lone survivor needs it.
 
 ## Later
 
-Two races could [give out the same room twice](bug-rebuilds-are-given-the-same-room.md), and [sparse data took more room than was planned](bug-sparse-copy-is-begun-for-ever.md).
+Two races could [give out the same room twice](bugs/rebuilds-are-given-the-same-room.md), and [sparse data took more room than was planned](bugs/sparse-copy-is-begun-for-ever.md).

@@ -173,7 +173,7 @@ then on two copies and the witness, which doubles the number of sets of three th
 At 300 servers a copyset has 11 groups, which hold a quarter of each of 45 volumes. Drives of one batch fail together more often than this assumes.
 
 A group that has dropped a copy may lose both of the other two, which takes only two drives. At 300 servers and 1%, that befalls some copyset in about 30% of
-staggered cuts. Those groups are among the ones that wait for an operator: the same command [joins the old copy and the witness](../crates/core/replica/README.md#when-both-counted-copies-are-lost).
+staggered cuts. Those groups are among the ones that wait for an operator: the same command [joins the old copy and the witness](../docs/design/current-copies.md#can-partial-copies-make-a-whole).
 
 `holdfast-lab simulate-fleet` ends with such a cut. Its racks go dark over 10 s under load, and 1% of the drives never return. The run fails if a
 group that lost only one drive waits, and then prints that group's record. The operator then trusts what is left, and the run fails if a group that lost
@@ -185,4 +185,4 @@ Groups meet their fate about eleven at a time, so these counts vary a good deal 
 A slower cut (`--going-dark 10m`) has a further risk. Groups that have been down to one copy for too long take a new member and go on, and at real
 size the survivor is the only whole copy for many minutes. Managers [wait for dark racks](../docs/operating/operations.md#rebuilds) to keep this
 rare. At 45 servers, no group of 1,920 got there in a cut of two minutes, and 96 did in a cut of ten. If such a survivor fails to return, an old copy
-[succeeds it](../crates/core/replica/README.md#when-the-survivor-is-lost) with no operator. The simulator's `succession` profile checks that.
+[succeeds it](../docs/design/current-copies.md#can-partial-copies-make-a-whole) with no operator. The simulator's `succession` profile checks that.

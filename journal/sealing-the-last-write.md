@@ -5,7 +5,7 @@ A design with a model, `testing/model/src/seals.rs`. It ends two ways in which a
 - The last write before a cut rots on all three drives, and each takes it for a torn one.
 - One drive loses it without a trace, it rots on a second, and the third starts late.
 
-It also ends [the wait for a dead third drive](bug-last-write-rots-on-two.md#how-often-a-group-waits) that follows 11 to 16% of a busy group's cuts.
+It also ends [the wait for a dead third drive](bugs/last-write-rots-on-two.md#how-often-a-group-waits) that follows 11 to 16% of a busy group's cuts.
 
 ## The rules
 
@@ -29,7 +29,7 @@ Without 1, the first half of 4, or 5, a saved block goes back. Without 2 or the 
 | B. The same, but a garbled end is never doubted | Not modelled | Older data | Not modelled | Must say who sealed |
 | **C. Seals have places of their own** | Safe | Safe | No | New |
 
-B is what [the first entry](bug-last-write-rots-on-two.md) seemed to promise, and it was our first guess. But two garbled blocks at the end of two journals wait safely today, and would then give older data.
+B is what [the first entry](bugs/last-write-rots-on-two.md) seemed to promise, and it was our first guess. But two garbled blocks at the end of two journals wait safely today, and would then give older data.
 In the ring, nothing tells a frame and its rotten seal from two frames that were torn together, or from one frame of two blocks. A seal in a block reserved behind each frame does not help, since a garbled frame does not say where it ends.
 
 ## What was built
@@ -43,14 +43,14 @@ C, without going by way of A. We had planned eight slots, one for each unsealed 
 
 The trailer is gone, since a seal does its work. A sealed frame that cannot be rebuilt is `HistoryLost`, as it was behind a trailer. A garbled seal beside a frame that was never written raises no doubt: if that drive has lost the frame, it is the one liar that the group allows for.
 
-Rule 5 applies to a drive [whose last session sealed](bug-sealed-doubts-are-given-up.md), which each copy says in its answer. After release 2 any cut may leave doubts, and one alone must not hold a group up. Where all drives doubt the write, the group stalls for `trust-survivor`, since there may be no record of which block to mark.
+Rule 5 applies to a drive [whose last session sealed](bugs/sealed-doubts-are-given-up.md), which each copy says in its answer. After release 2 any cut may leave doubts, and one alone must not hold a group up. Where all drives doubt the write, the group stalls for `trust-survivor`, since there may be no record of which block to mark.
 This falls short of the model in one case. If one drive lacks the write and the other two doubt it, the group goes on. Doubts whose records are gone have no upper end, so a stall would also follow each case in which the third has every write.
 
 Seed 51 of `snapshots` found that a drive which misdirects writes could now lose both front superblocks, which lie near the seals, and pass for a foreign one. A seal found there now counts as damage.
 
 ## How often a group waits
 
-As in [the first entry](bug-last-write-rots-on-two.md#how-often-a-group-waits), with 600 seeds for each cell. The ignored test `how_often_a_group_waits` prints it.
+As in [the first entry](bugs/last-write-rots-on-two.md#how-often-a-group-waits), with 600 seeds for each cell. The ignored test `how_often_a_group_waits` prints it.
 
 | | Barriers | FUA |
 |---|--:|--:|

@@ -30,7 +30,7 @@ A **shadow** is a second copy of a batch's frame and data, written beside them a
 2. The places take turns, and all but one may be in flight. With barriers there are two, and with FUA eight.
 3. A batch that is too large, or is behind another, is reported behind a seal or a later shadow. That seal is stamped too, and takes the same places.
 4. A frame or data block that is bad is taken from a whole shadow, and is durable in its own place before the new superblock.
-5. Otherwise the frame is torn only if it was never written, or each place has an old sector where a shadow or seal for it would lie. If not, it is doubted, and [its group decides](../crates/core/replica/README.md#writes-in-doubt) as ever.
+5. Otherwise the frame is torn only if it was never written, or each place has an old sector where a shadow or seal for it would lie. If not, it is doubted, and [its group decides](../docs/design/current-copies.md#doubts) as ever.
 6. An old sector beyond the first block counts only if a stamp says that the shadow reached it.
 7. A recovery stamps the places afresh only behind its superblock. New places are stamped before it too.
 

@@ -52,7 +52,38 @@ Even a fair share makes that 9 s, so a load of 10 s is too short. But the probe'
 The last row changed both the load's length and the line, so it does not say which helped.
 
 **The proposals are moves,** with their countings and handovers. No copy was dropped as silent or slow. They began about 30 s after the fleet was ready, once volumes were being placed by hypervisor.
-We suspect that balancing evens out the load's data, and that the managers see no overload, since the funnel keeps a round trip just under their 32 ms. Neither was traced.
+We suspect that balancing evens out the load's data, and that the managers see no overload, since the funnel keeps a round trip just under their 32 ms. The next section has what we found.
+
+## Guests without a backlog, and moves
+
+Each row is one run of the same real overload for 10 s, on four cores of a crowded machine. They carried 2,250 to 2,850 commits a second. The last row's 2,817 are 74% of the wire. Its backlog took about a minute to drain, with the wire full throughout.
+
+| Change, added to those above it | `verify` guests with no write | Proposals | A probe's 16 writes in turn, s |
+|---|--:|--:|--:|
+| Before | 11 of 12 | 209, all for moves | |
+| Lanes report their backlogs, and a request without one pays a quarter | 4, and 11 in a second run | 0 | 16, 16 |
+| A newcomer passes those that are level with it, and seven of eight such requests are free | 0 | 0 | 4.4, 4.1 |
+| With [the changes for late machines](late-machines.md) too, and nothing free among eight volumes or fewer | 0 | 0 | |
+
+- **The managers saw no overload,** since its queue stands in the gateways. A lane now says whether its funnel's line has stood for 100 ms. While most busy gateways say so, no balancing begins.
+  Their word alone excuses no limper, since with three racks one slow server holds every gateway back. It only lowers what servers must find, from 32 ms to 8.
+- **A lower price did little,** although the simulator's visitors gained enough by it. Volumes of equal costs advance in step, so a newcomer was level with all of them, and went last. And the line's clock then leapt past any small charge.
+  We did not try the two changes of the third row apart.
+- **The price is paid by backlogs.** Beside many guests that wait for each answer, one that keeps many requests under way gets down to an eighth of their share. In the simulator its longest stall went from 1.8 to 2.5 s, with other changes too.
+  Among eight volumes or fewer nothing is free, since a round is short. We added that after a seed with six volumes had failed, but its cause was [the funnel's](late-machines.md).
+- A limit of 750 ms on any volume's wait (7b702eee8) was not taken up again. Sixteen such waits are still 12 s.
+
+At 300 servers, 13,600 proposals are about what the managers' usual rate allows in a minute. So they probably saw no overload there either.
+
+In the simulator, 8 s of this overload now have 80% of the wire, and drain in 1.2 times what the writes need. A server that goes dark in it is failed over in 0.98 s, and not 0.88. Neither that nor the 48 servers were run on real processes.
+
+## Slow drives
+
+With drives of 40 requests a second, the simulator's guests never finished reading back. Each drive got some 70 reads at once, and its write probe waited behind them for over 650 ms. So it counted as hung, and its reads went to other drives, which hung in turn.
+
+Excusing the probe while earlier requests finish would have broken the promise that a drive which takes no writes is found within a second. So a drive that has lately taken 50 ms now gets 8 reads at once, plus what it finishes in 100 ms (`replica/src/drive/read_gate.rs`). Quick drives have no limit.
+
+The funnel also took a drive's queue for the network's, and so kept one drive of three at work. `qemu-img convert` of 16 MiB that were written at random, from drives of 300 requests a second, took 13 to 19 s in a separate model run. It then took 7 and 8 s in two runs on a crowded machine. Release 3 took 5 to 6, and the drives need 4.5.
 
 ## A long path
 
@@ -111,7 +142,11 @@ A roll call now asks 24 peers and those that are missing, where it asked all. We
 
 ## What is left
 
-- **Moves go on in an overload.** The managers should learn of one from the gateways' funnels, and begin no balancing meanwhile.
+- **Nothing slows a gateway for one busy follower.** Its answers are overtaken, so they steer no gate. With 600 µs of a core for each message, four seeds of six dropped one or two copies as slow. The test of that overload passes on its own seed only by the deal.
+- The turn that a guest without a backlog pays for took 2.5 to 3 s on real processes, where a round should take 0.6. That was not traced.
+- A drive that has been quick for a minute, and is then throttled under a flood of reads, can still count as hung once.
+- Moves that are under way when an overload begins go on.
+- While the fleet was being set up on a crowded machine, with no load, each real run had 140 to 800 proposals. In the two whose logs we read, copies were dropped as absent and counted again.
 - Seed 9 of the simulator's `congested` profile once had a wait of 101 ms, 5 s after its overload. Later builds pass, and it was not traced. A gate's longest rest is 100 ms.
 - A connection that rests for longer than TCP's shortened timer still begins slowly again under CUBIC. On long paths that timer is now longer, which hides it at 50 ms.
 - Resent writes, the opening of streams, and prods of late followers pass no gate. Catching up keeps its own rule. A rebuild beside an overload has not been run.

@@ -42,12 +42,12 @@ room under its cap, which is unchanged, to put paging back beside damage.
 
 Seeds with hardships now also have an operator who obeys `status` at once, and commands that race. The `attrition` profile destroys drives in the
 middle of a storm, where `disaster` strikes a cluster at rest and the plots strike at chosen steps. Its first 400 seeds found
-[advice to overwrite a good block](bug-status-says-to-overwrite-before-asking.md), and the next found
-[advice to accept a needless loss](bug-status-advises-a-loss-before-hearing-every-drive.md).
+[advice to overwrite a good block](bugs/status-says-to-overwrite-before-asking.md), and the next found
+[advice to accept a needless loss](bugs/status-advises-a-loss-before-hearing-every-drive.md).
 
 The search of every drive made one new exception. A drive that was dark when its copy was moved away erased that copy on its return, whatever had
 happened since. If three of that group's drives had been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
-That has [since been fixed](bug-let-go-drive-erases-the-last-copy.md), and the exception is gone.
+That has [since been fixed](bugs/let-go-drive-erases-the-last-copy.md), and the exception is gone.
 
 ## With each fix taken out
 
@@ -93,7 +93,7 @@ An unharmed drive that had called a write durable was also excused for lacking i
 
 Random storms seldom harm three drives of one group, so they say little about which drives are erased meanwhile. The `erasures` profile always does. Its drives go dark and return in any order,
 and in the middle every counted copy loses every block. Any block that some other drive then had must be repaired. The profile and the plot `drive-that-was-let-go-returns`
-were written to attack [the first fix for such drives](bug-let-go-drive-erases-the-last-copy.md), which lost blocks in 7 of 1,900 of the profile's seeds.
+were written to attack [the first fix for such drives](bugs/let-go-drive-erases-the-last-copy.md), which lost blocks in 7 of 1,900 of the profile's seeds.
 
 It also found a mistake of the simulator. Etcd was lost a tenth of a second after all copies of a catalog, while `status` still said to wait. The calm now waits until the catalog has been saved again, and fails if it never is.
 

@@ -18,7 +18,7 @@ No test, seed or limit changed for this. The planted bugs, the benchmarks and th
 |---|---|---|---|
 | da0a3ec7 | Eight builds and their tests, at a load of 400 | 13 min; stopped after 20 | A program that was no longer built, a planted bug that needed release 2, and a migration that hung by [its test's fault](chance-failures.md) |
 | b5bb06cd | The same | 3 min | A planted bug did not compile. |
-| adb773aa | A fifth of the cores went to other work | 2 min; 21 min | A planted bug named the wrong test. [Slow drives passed for an overload](judging-in-an-overload.md). [A read was never answered](bug-repeated-read-repairs-for-ever.md). [A count was met only by luck](chance-failures.md#a-demand-that-was-met-by-luck). |
+| adb773aa | A fifth of the cores went to other work | 2 min; 21 min | A planted bug named the wrong test. [Slow drives passed for an overload](judging-in-an-overload.md). [A read was never answered](bugs/repeated-read-repairs-for-ever.md). [A count was met only by luck](chance-failures.md#a-demand-that-was-met-by-luck). |
 | fd65694d | Almost nothing | 2.5 min; 17 min | A planted bug that only some deals of the seeds catch. The run before had hidden that, since its test failed there with no bug. |
 
 In all those runs, one of about 2,300 jobs on real processes failed by chance.

@@ -25,7 +25,7 @@ A rollback keeps the mixture in the trash, since it may be the only copy of what
 
 ## Cost
 
-- Release 2's command line attaches and renames `_importing.NAME` as an operator would, so those two are refused only after `upgrade finish`. The upgrade guide installs the new program everywhere first. [Its overwrite](bug-unfinished-among-mixed-builds.md) is treated likewise.
+- Release 2's command line attaches and renames `_importing.NAME` as an operator would, so those two are refused only after `upgrade finish`. The upgrade guide installs the new program everywhere first. [Its overwrite](bugs/unfinished-among-mixed-builds.md) is treated likewise.
 - An unfinished volume gets no snapshot or backup.
 - An overwrite takes one more change of the map. Not measured.
 - A mixture that release 2 had already freed, or copied into a snapshot, has no mark and cannot be known.

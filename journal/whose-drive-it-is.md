@@ -7,9 +7,9 @@ One class of bug: a server decided by itself that a device was its to use.
 | Case | What happened |
 |---|---|
 | Three running servers were cloned with their drives, under new names | The copies had the same count of starts as their originals, and the later start won. All 8,192 flushed blocks read as older data, and `status` advised formatting the only current drives. |
-| Two servers could reach one device | [A lease](bug-two-servers-share-a-device.md) kept them apart, but a write that was held up for 5 s outlived it. |
+| Two servers could reach one device | [A lease](bugs/two-servers-share-a-device.md) kept them apart, but a write that was held up for 5 s outlived it. |
 | Both found the device blank | One could format it after the other had begun to use it. |
-| Any boot | The lease could not tell a boot from a twin, so [every boot waited 10 s](bug-mark-is-not-proved-ones-own.md). |
+| Any boot | The lease could not tell a boot from a twin, so [every boot waited 10 s](bugs/mark-is-not-proved-ones-own.md). |
 
 No timer is safe against a delayed write, so more guards on the lease could not have ended this.
 
@@ -92,7 +92,7 @@ The others below were weighed on paper.
 | Let every duplicate enrol as outdated | Three of them would count starts, and make the three originals old images. Only an accepted loss would lead back. |
 | Leave alone every outdated copy whose last write was cut off | An ordinary old image with an unsaved tail would need an operator. So only a displaced one is. |
 
-Why had the originals been overwritten, when [a rule](bug-intact-copy-is-overwritten-by-two-images.md) already guarded against that? It went by `settled`, which is saved up to a second late, and not at all once writes stop.
+Why had the originals been overwritten, when [a rule](bugs/intact-copy-is-overwritten-by-two-images.md) already guarded against that? It went by `settled`, which is saved up to a second late, and not at all once writes stop.
 
 What is left: [a rollback in place](../docs/limits.md#every-drive-is-rolled-back). And after a false `--newest`, an original that writes still wait for can be recruited by a lone duplicate, if it
 knows of no settled write that the duplicate lacks. Another original is then left alone.

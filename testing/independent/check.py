@@ -27,7 +27,9 @@ import hosting_stories  # noqa: F401
 import limp_stories  # noqa: F401
 import map_stories  # noqa: F401
 import mistake_stories  # noqa: F401
+import overload_stories  # noqa: F401
 import ownership_stories  # noqa: F401
+import pool_stories  # noqa: F401
 import redial_stories  # noqa: F401
 import refusal_stories  # noqa: F401
 import space_stories  # noqa: F401
@@ -63,6 +65,9 @@ def arguments():
     parser.add_argument("--drive-kind", choices=["sim", "file"], default="sim", help="a file takes no faults")
     parser.add_argument("--tears", choices=["dirtily", "cleanly"], default="dirtily", help="as declared, and in cuts")
     parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
+    parser.add_argument("--pool", metavar="NAME=FLUSH_TIME", help="as many servers again, in a second pool")
+    # It is off because it needs a second pool. Give it in some of the random runs; see journal/independent-check.md.
+    parser.add_argument("--moves", action="store_true", help="keep moving volumes between the pools; needs --pool")
     parser.add_argument(
         "--rebuild-grace", default="10m", help="a few seconds mixes rebuilds into every story"
     )
@@ -83,7 +88,7 @@ def arguments():
     parser.add_argument("--second-fault", action="store_true", help="keep something else wrong in each round")
     # Makes drives wait 10 s at each start, as after a real power cut. It is off because it needs root
     # and makes rounds longer. Give it in some of the random runs; see
-    # journal/bug-opening-drive-passes-for-absent.md.
+    # journal/bugs/opening-drive-passes-for-absent.md.
     parser.add_argument("--boots", action="store_true", help="a new boot id at each start of a server; needs root")
     parser.add_argument("--unaligned", type=float, default=0.2, help="share of requests that cut across blocks")
     parser.add_argument("--keepers", type=int, help="tenants who also back up and import; default 1, or 0 with --once")
@@ -109,6 +114,8 @@ def arguments():
     parser.add_argument("--unshare", action="store_true", help="use a private network and mounts; needs root")
     options = parser.parse_args()
     options.partitions |= bool(set(options.stories) & set(NETWORK_STORIES))
+    if options.moves and (options.light_load or not options.pool):
+        parser.error("--moves needs --pool, and no --light-load")
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     if alone := [name for name in options.stories if hasattr(STORIES[name], "options")]:
@@ -156,10 +163,13 @@ def deal(world, options):
 def run(world, options):
     world.admit_guests()
     if not options.light_load:
+        world.pools = ["default", options.pool.split("=")[0]] if options.pool else []
         world.admit_tenants(options.snapshots, options.scattered_mib)
     is_wanted = not (options.once or options.light_load or options.end_in_loss)  # A lost block stops its backups.
     for _ in range(is_wanted if options.keepers is None else options.keepers):
         world.admit_keeper(options.snapshots)
+    if options.moves:
+        world.admit_mover()
     for name in deal(world, options):
         if not can_go_on(world):
             break
@@ -192,6 +202,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="check-", dir=options.dir))
     shape = ["--racks", options.racks, "--servers-per-rack", options.servers]
     shape += ["--drives-per-server", options.drives, "--gateways", 3]
+    shape += ["--pool", options.pool] if options.pool else []
     network = Network(options.racks) if options.partitions else None
     shape += network.options() if network else []
     drives = ["--drive-size", options.drive_size, *["--sim-latency", options.flush_time] * (options.drive_kind == "sim")]

@@ -42,6 +42,7 @@ class Keeper(Tenant):
         self.folder, self.backups = self.cluster.folder.parent / name, []
         self.store, self.scheduled_store = (f"file://{self.folder}/{it}" for it in ("by-hand", "scheduled"))
         self.second_exists = [f'"{self.second}" already exists']  # And not only its unfinished forerunner.
+        self.has_repeated = False  # The last command that it hurried.
         self.folder.mkdir()
         self.cluster.insist("volume", "set", name, "--label", f"keeper={name}")
 
@@ -65,7 +66,9 @@ class Keeper(Tenant):
         limit, through = ["--timeout", self.random.choice(["20ms", "200ms", "1s", "3s"])] * timeout, []
         if self.random.random() < 0.4:
             limit, through = [], ["timeout", "--foreground", "-s", "KILL", f"{0.01 + self.random.random() ** 3:.3f}"]
-        if not (result := self.cluster.run(*words, *limit, through=through)).returncode:
+        result = self.cluster.run(*words, *limit, through=through)
+        self.has_repeated = bool(result.returncode)
+        if not self.has_repeated:
             return result
         self.world.reached["commands repeated"] += 1
         return self.cluster.insist(*words, *QUICKLY * timeout, done=done, repeated=True)
@@ -141,7 +144,8 @@ class Keeper(Tenant):
         snapshot = self.snapshots[-1]
         settings = self.settings(snapshot.split("@")[0])
         self.backups.append(Backup(self.store, self.create_backup(snapshot), snapshot, settings))
-        self.cluster.insist("volume", "detach", snapshot, *QUICKLY)  # known-bugs/backups/killed-backup-leaves-its-export
+        if self.has_repeated:  # known-bugs/backups/killed-backup-leaves-its-export
+            self.cluster.insist("volume", "detach", snapshot, *QUICKLY)
 
     def restore(self, backup: Backup | None = None) -> None:
         if not self.backups:
@@ -211,7 +215,7 @@ class Keeper(Tenant):
     def export(self, snapshot: str) -> Path:
         file = self.folder / self.random.choice(["image.raw", "image.qcow2"])
         file.unlink(missing_ok=True)
-        self.hurry("volume", "export", snapshot, file, done=["exists"])
+        self.hurry("volume", "export", snapshot, file, done=[f"{file} exists"])
         before = file.stat()
         again = self.cluster.run("volume", "export", snapshot, file, *QUICKLY)
         is_kept = (file.stat().st_ino, file.stat().st_mtime_ns) == (before.st_ino, before.st_mtime_ns)

@@ -109,9 +109,9 @@ def rebuild_without_room(w):
     cluster.wait_healthy()
 
 
-def overfill(w):
+def overfill(w, pool=None):
     """With a volume that nobody reads, until twenty writes have been refused."""
-    w.new_volume("filler", "4G", w.host)
+    w.new_volume("filler", "4G", w.host, pool=pool)
     with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
         writes = []
         while sum(bool(write.error) for write in writes) < 20:

@@ -61,9 +61,8 @@ class Tenant:
         wait_until(lambda: not guest.thread.is_alive(), f"{volume}'s last answers", 3 * PATIENCE)
 
     def create(self, volume):
-        self.cluster.insist(
-            "volume", "create", volume, "--size", self.shape.size * self.shape.stride, done=EXISTS
-        )
+        size = self.shape.size * self.shape.stride
+        self.cluster.insist("volume", "create", volume, "--size", size, *self.world.any_pool(), done=EXISTS)
         self._start_guest(volume, ["blank"])
 
     def take_snapshot(self):
@@ -126,7 +125,7 @@ class Tenant:
 
     def clone(self, snapshot):
         self.parent = snapshot
-        self.cluster.insist("volume", "clone", snapshot, self.second, done=EXISTS)
+        self.cluster.insist("volume", "clone", snapshot, self.second, *self.world.any_pool(), done=EXISTS)
         self._start_guest(self.second, ["snapshot", snapshot])
 
     def delete_second(self):

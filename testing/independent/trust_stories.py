@@ -10,26 +10,34 @@ import time
 from contextlib import ExitStack, closing, suppress
 from tempfile import TemporaryDirectory
 
-from cluster import tls_context
+import snapshots
+from cluster import EXISTS, tls_context
 from faults import (
+    any_server,
     by_hand,
     comes_true,
     copy_etcd,
     erase_etcd,
     extra_volume,
     fill,
+    frozen,
     insist_on_rebuild,
+    lose_and_rebuild_map,
+    remove_extra_volume,
     require,
     shuffled,
     start_all_but,
     story,
     story_alone,
 )
+from guest import Guest
 from host import Process
 from nbd_client import Connection
 from ownership_stories import boot_after, finish, new_machine
 from record import BLOCK
-from workload import DENSE, MIB, request, spread
+from upkeep_stories import strike
+from workload import DENSE, MIB, Shape, request, spread
+from world import World
 
 PRIVATE = ["/v1/audit", "/v1/credentials", "/v1/revocations"]  # Not for tokens
 
@@ -101,7 +109,7 @@ def may(who, method, path):
         return who == "read-only" and path == "/v1/tokens"
     if who in ("read-only", "token"):
         return not path.startswith("/v1/map") and (who != "token" or path not in PRIVATE)
-    own = {"hypervisor": ["/v1/volumes"], "manager": ["/v1/revocations"]}
+    own = {"hypervisor": ["/v1/volumes"], "manager": ["/v1/revocations", "/v1/marks"]}
     return who != "stranger" and path in ["/v1/ready", "/v1/revision", *own.get(who, [])]
 
 
@@ -172,6 +180,10 @@ def rotation(w):
     """Every credential is replaced under load, perhaps with the authority, and the old ones are revoked."""
     w.cluster.must("credential", "rotate", w.random.choice(["--all", "--authority"]))
     w.dwell(2)
+    revoke_superseded(w)
+
+
+def revoke_superseded(w: World) -> None:
     # These guests, unlike QEMU, read their files at each dial. So they need none of the old ones that the command names.
     for _ in range(2):
         outcome = w.cluster.insist("credential", "revoke", "--superseded", done=["NBD clients over TCP"])
@@ -180,6 +192,40 @@ def rotation(w):
         advice = re.search(r"`holdfast (credential revoke [0-9a-f ]+)`", outcome.stderr)
         w.cluster.insist(*advice[1].split())
     w.cluster.insist("credential", "revoke", "--superseded")
+
+
+@story_alone()
+def keys_amid_faults(w: World) -> None:
+    """The key to the permits is replaced again and again, while a clone is flattened. Some processes miss each step."""
+    cluster, shape = w.cluster, Shape(32 * MIB)
+    with extra_volume(w, "image", shape.size) as image:
+        fill(w, image)
+        snapshots.take(w, image.machine, "image@gold")
+        snapshots.read(w, "image@gold", shape)
+        for _ in range(4):
+            cluster.insist("volume", "clone", "image@gold", clone := w.new_name("clone"), done=EXISTS)
+            cluster.insist("volume", "uri", clone, "--gateway", w.host.gateway)
+            w.guests[clone] = Guest(w, clone, shape, ["snapshot", "image@gold"], queues=1, slowness=5)
+            cluster.must("credential", "rotate", "--authority")
+            strike(w) if w.chance() else time.sleep(3)
+            absent = w.random.choice([any_server(w), w.random.choice(cluster.named("manager")), "gateway1"])
+            flattening = w.spawn(cluster.run, "volume", "flatten", clone)
+            w.dwell(0.5)
+            if w.chance():
+                revoke_superseded(w)
+            else:
+                time.sleep(3)
+                with frozen(w, absent):
+                    cluster.insist("credential", "revoke", "--superseded", "--force")
+                    w.dwell(3)
+            strike(w)
+            if w.chance(0.3):
+                w.cut_site()
+                lose_and_rebuild_map(w)
+            flattening.join()
+            cluster.insist("volume", "flatten", clone, done=["not a clone"], repeated=True)
+            w.expect_service("with a new key to the permits")
+            remove_extra_volume(w, clone)
 
 
 @story

@@ -13,6 +13,7 @@ from cluster import EXISTS, PATIENCE, Stuck, wait_until
 from guest import Guest
 from host import VOLUME_IDS, Ended, Host
 from keeper import Keeper
+from mover import Mover
 from record import NEVER, Record
 from tenant import Tenant
 from workload import DENSE, MIB, Shape, cover, request, spread
@@ -32,6 +33,8 @@ class World:
         self.hosts = [Host(name, cluster.folder / name) for name in cluster.named("gateway")]
         self.host, self.other_hosts = self.hosts[0], self.hosts[1:]  # The others run only a story's guests.
         self.guests, self.tenants, self.tenants_may_act = {}, [], threading.Event()
+        self.pools = []  # If there are any, each new volume goes to one at random.
+        self.mover = None
         self.full_names = {}  # Of each volume's first attachment, from the URI.
         self._adding, self._numbers = threading.Lock(), itertools.count(1)
 
@@ -61,20 +64,28 @@ class World:
         self.spawn(keeper.keep_acting)
         self.tenants_may_act.set()
 
+    def admit_mover(self) -> None:
+        self.mover = Mover(self)
+        self.spawn(self.mover.keep_acting)
+
     def new_name(self, stem):
         return f"{stem}{next(self._numbers)}"
 
-    def new_volume(self, volume, size, host, frontend="nbd"):
+    def any_pool(self) -> list[str]:
+        return ["--pool", self.random.choice(self.pools)] if self.pools else []
+
+    def new_volume(self, volume, size, host, frontend="nbd", pool=None):
+        placement = ["--pool", pool] if pool else self.any_pool()
         cache = "write-through" if frontend == "write-through" else "write-back"
-        self.cluster.insist("volume", "create", volume, "--size", size, "--cache", cache, done=EXISTS)
+        self.cluster.insist("volume", "create", volume, "--size", size, "--cache", cache, *placement, done=EXISTS)
         uri = self.cluster.insist("volume", "uri", volume, "--gateway", host.gateway).stdout
         self.full_names[volume] = re.search(r"///(.*)\?", uri)[1]
         VOLUME_IDS[volume] = re.search(r"~(\w+)", uri)[1]
         if frontend == "tcp":
             self.cluster.insist("credential", "issue", "nbd-client", volume, "--volume", volume)
 
-    def new_guest(self, volume, shape, queues=2, frontend="nbd", slowness=1):
-        self.new_volume(volume, shape.size, self.host, frontend)
+    def new_guest(self, volume, shape, queues=2, frontend="nbd", slowness=1, pool=None):
+        self.new_volume(volume, shape.size, self.host, frontend, pool)
         guest = self.guests[volume] = Guest(self, volume, shape, ["blank"], queues, frontend, slowness)
         wait_until(guest.is_up, f"{volume} to be read")
         return guest
@@ -207,6 +218,8 @@ class World:
         self.record.listings.append([time.monotonic(), expected, listed])
         reader = self.spawn(self._read_back)
         wait_until(lambda: not reader.is_alive(), "everything to be read back")
+        if self.mover:
+            self.mover.await_the_last()
         for tenant in self.tenants:
             tenant.busy.release()
         self.tenants_may_act.set()

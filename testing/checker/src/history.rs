@@ -209,6 +209,13 @@ impl History {
         ConnectionId(self.connections.len() as u32 - 1)
     }
 
+    /// Another connection of the guest that has this one, even if that has since died.
+    pub fn connect_beside(&mut self, other: ConnectionId) -> ConnectionId {
+        let (guest, id) = (self.connections[other.0 as usize].guest, self.connect());
+        self.connections[id.0 as usize].guest = guest;
+        id
+    }
+
     /// The disk's end of the connection is gone. Its unanswered writes may or may not have landed,
     /// but none may land after a request that is sent from now on, unless it is resent.
     pub fn connection_lost(&mut self, connection: ConnectionId) {

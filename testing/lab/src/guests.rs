@@ -56,6 +56,7 @@ impl Guests {
             seed: self.options.seed,
             cuts: self.cuts,
             kinds: kinds.collect(),
+            pools: Vec::new(),
         })?;
         if self.options.json {
             return print_json(&report);

@@ -65,6 +65,9 @@ pub struct SimulateOverload {
     /// Begin the load as the site returns from a power cut, with one server limping and 1% of the drives dead.
     #[arg(long)]
     site_returns: bool,
+    /// Let one guest on each gateway come late and write one request at a time, as `holdfast verify` does at first.
+    #[arg(long)]
+    visitors_erase: bool,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -101,6 +104,7 @@ impl SimulateOverload {
             for_each_message: self.for_each_message,
             drive_requests: self.drive_requests,
             site_returns: self.site_returns,
+            visitors_erase: self.visitors_erase,
             commits: self.rate,
             lasts: self.duration,
             cuts_a_server: self.cut_a_server,

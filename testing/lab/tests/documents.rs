@@ -16,6 +16,7 @@ fn documents() -> Vec<PathBuf> {
     let folders = [
         ".",
         "journal",
+        "journal/bugs",
         "docs",
         "docs/design",
         "docs/guides",

@@ -1,4 +1,4 @@
-//! An earlier start of a drive has no voice (docs/design/protocol.md, "Old and empty drives").
+//! An earlier start of a drive has no voice (docs/design/current-copies.md, "Starts").
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.
 //!

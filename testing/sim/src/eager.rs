@@ -3,7 +3,7 @@
 //! Invariant: whatever this operator is told to do loses nothing that some drive still holds. They
 //! do not wait to see whether a silent drive is dead, except before they give up data.
 
-use holdfast_block::GroupId;
+use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{AcceptLoss, Problem, Request, Response, Status, TrustSurvivors};
 use holdfast_wire::control::CopyState;
 
@@ -146,7 +146,8 @@ impl World<'_> {
         let remains = Remains::of(self);
         for (drive, write @ (_, object, index, _)) in self.needless_losses(&remains) {
             let offset = object.volume_block(index) * holdfast_checker::BLOCK;
-            let names = self.disks.iter().filter(|it| it.info.id == object.volume);
+            let names =
+                self.disks.iter().filter(|it| it.info.id == self.mover.owner_of(object.volume));
             let is_named = names.map(|it| &it.info.name).any(|name| {
                 problem.what.starts_with(&format!("Volume {name} "))
                     && status
@@ -154,10 +155,25 @@ impl World<'_> {
                         .iter()
                         .any(|it| (&it.volume, it.offset_bytes) == (name, offset))
             });
-            if is_named && !remains.has_lost_a_block_above(write) {
+            if is_named
+                && !remains.has_lost_a_block_above(write)
+                && !self.is_rightly_waited_for(drive, problem)
+            {
                 let details = format!("{drive} has offset {offset}: {problem}");
                 return self.fail("status says to overwrite a block that a drive holds", details);
             }
         }
+    }
+
+    /// A calm ends by curing bad sectors, which nobody can know before the next read. Advice to wait for
+    /// the very drive that had them is right.
+    fn is_rightly_waited_for(&self, drive: DriveId, problem: &Problem) -> bool {
+        problem.what.ends_with("but a drive whose reads fail may have it.")
+            && problem.remedy.starts_with("Leave that data alone")
+            && problem.remedy.contains(&drive.to_string())
+            && (0..self.slots.len()).any(|slot| {
+                self.drive_kept_in(slot) == Some(drive)
+                    && self.slots[slot].drive.counters().read_errors > 0
+            })
     }
 }

@@ -30,13 +30,13 @@ impl Pools {
     pub fn draw(scenario: &mut Scenario) -> Self {
         use Profile::{Cuts, Migrations, Mixed, Rebuild, Snapshots};
         let dice = &mut Dice::new(scenario.seed.rotate_left(48) ^ 2);
-        if scenario.seed.is_multiple_of(2) || dice.chance(1.0 / 3.0) {
+        if !scenario.has_moves && (scenario.seed.is_multiple_of(2) || dice.chance(1.0 / 3.0)) {
             return Self::One;
         }
         // The other stories lay their plots among drives that can all hold the same groups.
         let is_storm = matches!(scenario.profile, Mixed | Cuts | Snapshots | Migrations | Rebuild);
         let topology = &mut scenario.topology;
-        if !is_storm || scenario.hardships.copysets || dice.chance(0.1) {
+        if !scenario.has_moves && (!is_storm || scenario.hardships.copysets || dice.chance(0.1)) {
             Self::Named
         } else if dice.chance(0.5) {
             *topology = Topology { shards_per_server: 2, ..*topology };

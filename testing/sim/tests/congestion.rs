@@ -17,6 +17,7 @@ const OVERLOAD: Congestion = Congestion {
     for_each_message: Duration::ZERO,
     drive_requests: None,
     site_returns: false,
+    visitors_erase: false,
     commits: 12_500,
     lasts: Duration::from_secs(3),
     cuts_a_server: false,
@@ -55,6 +56,15 @@ fn an_overloaded_fleet_slows_down_and_stays_whole() {
     // A volume's share is about one write a second.
     assert!(it.longest_stall < Duration::from_secs(3), "{it:?}");
     assert!(it.visitors_commit.is_some_and(|it| it < OVERLOAD.lasts), "{it:?}");
+}
+
+/// It comes after a second, and makes 16 writes in turn. An equal share of the writes would give it one a second.
+#[test]
+fn a_guest_that_waits_for_each_answer_does_not_wait_behind_backlogs() {
+    let lasts = Duration::from_secs(8);
+    let it = simulate(Congestion { visitors_erase: true, lasts, ..OVERLOAD });
+    assert_stays_whole(&it);
+    assert!(it.visitors_commit.is_some() && it.longest_stall < Duration::from_secs(3), "{it:?}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::ObjectKey;
+use crate::{ObjectKey, VolumeId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Checksum(#[serde(with = "holdfast_format::fixint::le")] pub u64);
@@ -41,10 +41,25 @@ impl ChecksumKey {
     /// The checksum of `data` as block `index` of `object`. The layer is left out, so that merging
     /// layers moves no data.
     pub fn of_block(&self, object: ObjectKey, index: u16, data: &[u8]) -> Checksum {
+        Checksum(self.of_bytes(data).0 ^ self.of_place(object, index))
+    }
+
+    /// The checksum of the same block in another volume. No data is read, so damage on the way still shows.
+    pub fn moved(
+        &self,
+        checksum: Checksum,
+        (from, index): (ObjectKey, u16),
+        to: VolumeId,
+    ) -> Checksum {
+        let to = ObjectKey { volume: to, ..from };
+        Checksum(checksum.0 ^ self.of_place(from, index) ^ self.of_place(to, index))
+    }
+
+    fn of_place(&self, object: ObjectKey, index: u16) -> u64 {
         let mut place = [0; 16];
         place[..8].copy_from_slice(&object.volume.0.to_le_bytes());
         place[8..].copy_from_slice(&object.volume_block(index).to_le_bytes());
-        Checksum(self.of_bytes(data).0 ^ self.of_bytes(&place).0)
+        self.of_bytes(&place).0
     }
 }
 

@@ -84,6 +84,12 @@ impl Layers {
         self.0.iter().flat_map(|&(first, last)| [first.into(), u64::from(last) + 1])
     }
 
+    pub fn within(&self, range: std::ops::Range<LayerId>) -> Self {
+        let Some(last) = range.end.0.checked_sub(1) else { return Self::default() };
+        let runs = self.0.iter().map(|run| (run.0.max(range.start.0), run.1.min(last)));
+        runs.collect::<Runs>().into()
+    }
+
     /// The layers that are in one of the two sets and not in the other.
     pub fn differences(&self, other: &Self) -> Self {
         // Equal edges cancel out.

@@ -14,6 +14,7 @@ use holdfast_block::{
     BLOCK_BYTES, Block, Content, Extent, GroupId, Layers, OBJECT_BLOCKS, OBJECT_BYTES, ObjectKey,
     VolumeId,
 };
+use holdfast_format::Since;
 use serde::{Deserialize, Serialize};
 
 use crate::{PermitKey, Source, Stripe, Tag};
@@ -69,6 +70,8 @@ pub struct CopyReceipt {
     pub since: u64,
     pub up_to: u64,
     pub tag: Tag,
+    /// Of the key that made the tag. Only tags of one edition can be summed.
+    pub edition: Since<4, u32>,
 }
 
 impl CopyReceipt {
@@ -197,7 +200,8 @@ impl PermitKey {
         (clone, since): (VolumeId, u64),
         up_to: u64,
     ) -> CopyReceipt {
-        CopyReceipt { since, up_to, tag: self.tag("copy receipt", &(group, clone, since, up_to)) }
+        let tag = self.tag("copy receipt", &(group, clone, since, up_to));
+        CopyReceipt { since, up_to, tag, edition: self.edition().unwrap_or(0).into() }
     }
 
     fn has_receipted(&self, group: GroupId, clone: VolumeId, receipt: CopyReceipt) -> bool {

@@ -6,6 +6,7 @@
 mod advice;
 mod attachment_id;
 mod attachments;
+mod body;
 mod copy_up;
 mod drops;
 mod endpoint;
@@ -28,6 +29,7 @@ pub use attachment_id::{AttachmentId, BadAttachmentId};
 pub use attachments::{
     Attachment, Attachments, Deposed, Leaving, MOST_OFFERS, Move, Phase, Refusal, Role, Successor,
 };
+pub use body::{Bodies, Body, BodyRef, NewBody};
 pub use copy_up::{Attestation, CopyProof, CopyReceipt, ProvenCopy, objects_to_copy};
 pub use drops::Dropped;
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, PoolId, RackId, ServerId, ShardId};

@@ -3,12 +3,15 @@
 //! Invariant: only managers and servers have the key, and a server needs nothing else to judge a
 //! permit, so it works while managers are away. A permit ends when managers raise the volume's fence
 //! in its groups. docs/operating/security.md explains that.
+//!
+//! A new authority brings a new key. The oldest key that is not retired signs, since every holder that
+//! is still trusted has that one. All that are not retired are accepted, since news of a retirement takes time.
 
 use std::fmt;
 
 use hmac::{Hmac, KeyInit, Mac};
 use holdfast_block::{GroupId, LayerId, Layers, OBJECT_BYTES, ObjectKey, VolumeId};
-use holdfast_format::Release;
+use holdfast_format::{Release, Since};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
@@ -109,12 +112,15 @@ pub struct Scope {
     pub copies_since: u64,
     /// The first start of the gateway's tenure. An earlier one may be a twin that is still running.
     pub tenure: u64,
+    /// Those of `layers` whose home is another body. They may be named in a read, but take no guest's write.
+    pub elsewhere: Since<4, Layers>,
 }
 
 impl Scope {
     pub fn covers(&self, object: ObjectKey, is_underlay: bool) -> bool {
         u64::from(object.index) * (OBJECT_BYTES as u64) < self.size_bytes
             && self.layers.contains(object.layer)
+            && (is_underlay || !self.elsewhere.contains(object.layer))
             && match object.layer {
                 LayerId(0) => is_underlay || self.parents.is_empty(),
                 _ => !is_underlay,
@@ -125,6 +131,12 @@ impl Scope {
     pub fn widen(&mut self, other: &Self) {
         self.size_bytes = self.size_bytes.max(other.size_bytes);
         self.layers = Layers::union([&self.layers, &other.layers].into_iter());
+        *self.elsewhere = Layers::union([&*self.elsewhere, &*other.elsewhere].into_iter());
+        for (own, other) in self.parents.iter_mut().zip(&other.parents) {
+            if other.volume > own.volume {
+                own.clone_from(other);
+            }
+        }
         self.underlay_shape = self.underlay_shape.max(other.underlay_shape);
         self.copies_since = self.copies_since.max(other.copies_since);
     }
@@ -155,53 +167,95 @@ pub struct MapReceipt {
 }
 
 #[derive(Clone)]
-pub struct PermitKey(Hmac<Sha256>);
+pub struct PermitKey(Vec<Edition>);
+
+#[derive(Clone)]
+struct Edition {
+    mac: Hmac<Sha256>,
+    /// The serials of the authorities under which it was the newest.
+    authorities: Vec<u64>,
+    is_retired: bool,
+}
 
 impl PermitKey {
+    /// One that is never retired.
     pub fn new(secret: [u8; 32]) -> Self {
-        Self(Hmac::new_from_slice(&secret).expect("HMAC takes a key of any length"))
+        Self::of_editions([(secret, Vec::new())])
+    }
+
+    /// Oldest first, each with the serials of its authorities.
+    pub fn of_editions(editions: impl IntoIterator<Item = ([u8; 32], Vec<u64>)>) -> Self {
+        let editions = editions.into_iter().map(|(secret, authorities)| Edition {
+            mac: Hmac::new_from_slice(&secret).expect("HMAC takes a key of any length"),
+            authorities,
+            is_retired: false,
+        });
+        let key = Self(editions.collect());
+        assert!(!key.0.is_empty(), "a key has a first edition");
+        key
+    }
+
+    /// Retires each edition whose authorities have all been revoked.
+    pub fn retire(&mut self, is_revoked: impl Fn(u64) -> bool) {
+        for it in self.0.iter_mut().filter(|it| !it.authorities.is_empty()) {
+            it.is_retired |= it.authorities.iter().all(|&serial| is_revoked(serial));
+        }
+    }
+
+    /// The number of the edition that signs. `None` if this process has yet to be given it.
+    pub fn edition(&self) -> Option<u32> {
+        Some(self.0.iter().position(|it| !it.is_retired)? as u32)
+    }
+
+    fn accepted(&self) -> impl Iterator<Item = &Hmac<Sha256>> {
+        self.0.iter().filter(|it| !it.is_retired).map(|it| &it.mac)
+    }
+
+    /// If all are retired, nobody accepts what it signs.
+    fn signer(&self) -> &Hmac<Sha256> {
+        self.accepted().next().unwrap_or(&self.0[0].mac)
     }
 
     pub fn sign(&self, permit: Permit) -> Signed {
-        Signed { tag: tag_of(self.mac("permit", &permit)), permit }
+        Signed { tag: self.tag("permit", &permit), permit }
     }
 
     pub fn verify<'a>(&self, Signed { permit, tag }: &'a Signed) -> Option<&'a Permit> {
-        let is_genuine = self.mac("permit", permit).verify_truncated_left(&tag.0).is_ok();
-        is_genuine.then_some(permit)
+        self.has_tagged("permit", permit, *tag).then_some(permit)
     }
 
     pub fn receipt(&self, version: MapVersion) -> MapReceipt {
-        MapReceipt { version, tag: tag_of(self.mac("map version", &version)) }
+        MapReceipt { version, tag: self.tag("map version", &version) }
     }
 
     pub fn has_given(&self, MapReceipt { version, tag }: MapReceipt) -> bool {
-        self.mac("map version", &version).verify_truncated_left(&tag.0).is_ok()
+        self.has_tagged("map version", &version, tag)
     }
 
     pub fn for_saved_receipts(&self) -> ReceiptKey {
-        ReceiptKey::new(&tag_of(self.mac("saved receipts", &())).0)
+        let derive = |key| tag_of(mac(key, "saved receipts", &())).0;
+        ReceiptKey::new(&derive(self.signer()), self.accepted().map(derive))
     }
 
     pub(crate) fn tag(&self, purpose: &str, value: &impl Serialize) -> Tag {
-        tag_of(self.mac(purpose, value))
+        tag_of(mac(self.signer(), purpose, value))
     }
 
     pub(crate) fn has_tagged(&self, purpose: &str, value: &impl Serialize, tag: Tag) -> bool {
-        self.mac(purpose, value).verify_truncated_left(&tag.0).is_ok()
+        self.accepted().any(|key| mac(key, purpose, value).verify_truncated_left(&tag.0).is_ok())
     }
 
     pub(crate) fn digest(&self, block: &[u8]) -> Tag {
-        tag_of(self.mac("block", &()).chain_update(block))
+        tag_of(mac(self.signer(), "block", &()).chain_update(block))
     }
+}
 
-    /// Tags are stored, and are checked by other builds, so the bytes must not depend on the build.
-    fn mac(&self, purpose: &str, value: &impl Serialize) -> Hmac<Sha256> {
-        let (release, bytes) = Release::earliest_for(&(purpose, value));
-        // One release's bytes can be another value's in the next. No purpose's bytes begin with 0.
-        let prefix = if release == Release::ONE { &[][..] } else { &[0, release.number()] };
-        self.0.clone().chain_update(prefix).chain_update(bytes)
-    }
+/// Tags are stored, and are checked by other builds, so the bytes must not depend on the build.
+fn mac(key: &Hmac<Sha256>, purpose: &str, value: &impl Serialize) -> Hmac<Sha256> {
+    let (release, bytes) = Release::earliest_for(&(purpose, value));
+    // One release's bytes can be another value's in the next. No purpose's bytes begin with 0.
+    let prefix = if release == Release::ONE { &[][..] } else { &[0, release.number()] };
+    key.clone().chain_update(prefix).chain_update(bytes)
 }
 
 fn tag_of(mac: Hmac<Sha256>) -> Tag {
@@ -221,9 +275,32 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_edition_signs_and_is_accepted_until_all_its_authorities_are_revoked() {
+        let editions = [([1; 32], vec![10, 11]), ([2; 32], vec![12])];
+        let after = |count: usize, revoked: &[u64]| {
+            let mut key = PermitKey::of_editions(editions[..count].to_vec());
+            key.retire(|it| revoked.contains(&it));
+            key
+        };
+        let accepts = |judge: &PermitKey, signer: &PermitKey| {
+            let (group, saved) = (GroupId(1), holdfast_block::Epoch::ZERO.at(1));
+            let receipt = signer.for_saved_receipts().sign(group, saved);
+            let is_accepted = judge.has_tagged("test", &7, signer.tag("test", &7));
+            assert_eq!(judge.for_saved_receipts().has_signed(group, receipt), is_accepted);
+            is_accepted
+        };
+        let (old, renewed, told) = (after(1, &[10]), after(2, &[10]), after(2, &[10, 11]));
+        assert!(accepts(&old, &renewed) && accepts(&renewed, &old) && accepts(&renewed, &told));
+        assert!(accepts(&told, &told) && !accepts(&told, &old));
+        let left_behind = after(1, &[10, 11]);
+        assert!(!accepts(&left_behind, &old));
+        assert_eq!([old, told, left_behind].map(|it| it.edition()), [Some(0), Some(1), None]);
+    }
+
+    #[test]
     fn a_tag_outlasts_a_new_field_and_covers_it() {
         let key = PermitKey::new([1; 32]);
-        let of_release_1 = tag_of(key.0.clone().chain_update(b"\x04test\x07"));
+        let of_release_1 = tag_of(key.signer().clone().chain_update(b"\x04test\x07"));
         assert!(key.has_tagged("test", &(7u8, Since::<2, u8>(0)), of_release_1));
         assert!(!key.has_tagged("test", &(7u8, Since::<2, u8>(1)), of_release_1));
         assert!(!key.has_tagged("test", &Since::<2, u8>(7), of_release_1));

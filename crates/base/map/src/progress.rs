@@ -63,6 +63,10 @@ impl ProgressMarks {
         some
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn has_the_groups_of(&self, other: &Self) -> bool {
         self.0.keys().eq(other.0.keys())
     }

@@ -1,6 +1,6 @@
 //! What a gateway needs to know of a volume.
 //!
-//! Invariant: a volume's groups never change, and its [`Claim`]s only rise.
+//! Invariant: a volume's groups change only with its [body](crate::Body), and its [`Claim`]s only rise.
 
 use std::num::NonZeroU64;
 
@@ -9,7 +9,7 @@ use holdfast_format::Since;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, AttachmentId, Attachments, LaneId, Role};
+use crate::{Attachment, AttachmentId, Attachments, Bodies, LaneId, Role};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeSpec {
@@ -17,8 +17,8 @@ pub struct VolumeSpec {
     pub name: String,
     /// A multiple of 4 KiB. It can only grow.
     pub size_bytes: u64,
-    /// Distinct. Objects are striped over them in turn. Only a snapshot's export has none.
-    /// None can be added later: any other group may have put this id in a gap of deleted ones.
+    /// Of its main body. Only a snapshot's export has none.
+    /// None can be added later: any other group may have put the body's id in a gap of deleted ones.
     pub groups: Vec<GroupId>,
     /// The layer that takes writes. It only rises.
     pub layer: LayerId,
@@ -30,6 +30,7 @@ pub struct VolumeSpec {
     pub serial: Since<2, Option<String>>,
     /// The size at which an operator last had its NBD connections closed. QEMU learns a size only as it connects.
     pub reconnected_at_bytes: Since<2, u64>,
+    pub bodies: Since<4, Bodies>,
 }
 
 impl VolumeSpec {
@@ -130,6 +131,10 @@ pub struct Backing {
     pub baselines: Vec<Baseline>,
     /// This layer is to be left at the same instant as those of the other volumes.
     pub joint: Option<(LayerId, Joint)>,
+    /// Only a [`CopyReceipt`](crate::CopyReceipt) of this edition counts.
+    pub key_edition: Since<4, u32>,
+    /// For an export of a volume that has moved: that volume, since its first source names only a body.
+    pub origin: Since<4, Option<VolumeId>>,
 }
 
 /// A snapshot of several of one gateway's volumes.
@@ -153,6 +158,7 @@ pub struct Baseline {
 /// The sealed layers that make up one snapshot in one volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
+    /// In a clone's record, the parent. In a grant or a permit, the parent's main body.
     pub volume: VolumeId,
     pub size_bytes: u64,
     pub groups: Vec<GroupId>,

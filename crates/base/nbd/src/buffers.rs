@@ -27,7 +27,17 @@ pub struct Inbox {
     wanted: usize,
 }
 
+impl From<Vec<u8>> for Inbox {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { filled: bytes.len(), buffer: Bytes::from(bytes).into(), wanted: 0 }
+    }
+}
+
 impl Inbox {
+    pub fn unparsed(&self) -> &[u8] {
+        &self.buffer[..self.filled]
+    }
+
     /// Room to receive into. It is never empty, and the awaited message will end up contiguous.
     pub fn room(&mut self) -> &mut [u8] {
         self.make_room();

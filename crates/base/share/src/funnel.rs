@@ -17,6 +17,9 @@ use crate::{Quickest, Terms, Turn, Window};
 /// A full funnel from which nothing returns lets one more message out after twice the last delay, and at least this.
 const SOONEST_SCOUT: Duration = Duration::from_micros(500);
 const FORGET_AFTER: Duration = Duration::from_secs(1);
+/// It steers by the quickest of so many answers, if they came within so long. A queue delays them all, and jitter does not.
+const LATEST_ANSWERS: usize = 16;
+const LATEST_WITHIN: Duration = Duration::from_millis(500);
 
 /// A message's place in the order of leaving. Give it to [`Funnel::finish`], [`Funnel::pass`] or [`Funnel::cancel`].
 #[must_use]
@@ -35,8 +38,14 @@ pub struct Funnel {
     answered: u64,
     quickest: Quickest,
     distance: Distance,
+    /// When the latest answers came, overtaken or not, and what they took.
+    latest: VecDeque<(Time, Duration)>,
     /// The mean of the last few answers that were not overtaken.
     delay: Duration,
+    /// The same over about a second, and when that was last reckoned.
+    lasting: (Duration, Time),
+    /// What was on its way when a message last left.
+    used: u32,
     /// When a message last left or was answered, and how long after that a full funnel lets the next out.
     moved_at: Time,
     patience: Duration,
@@ -58,7 +67,10 @@ impl Funnel {
             answered: 0,
             quickest: Quickest::default(),
             distance: Distance::default(),
+            latest: VecDeque::new(),
             delay: Duration::ZERO,
+            lasting: (Duration::ZERO, Time(0)),
+            used: 0,
             moved_at: Time(0),
             patience: SOONEST_SCOUT,
         }
@@ -71,6 +83,11 @@ impl Funnel {
     /// What even the quickest answers take at present.
     pub fn delay(&self, now: Time) -> Duration {
         if now - self.moved_at < FORGET_AFTER { self.delay } else { Duration::ZERO }
+    }
+
+    /// What they have taken for about a second. A new queue does not show in it.
+    pub fn lasting_delay(&self, now: Time) -> Duration {
+        if now - self.moved_at < FORGET_AFTER { self.lasting.0 } else { Duration::ZERO }
     }
 
     /// What answers may take, if that delay is the path's own and no queue. With less it would be slow to widen.
@@ -107,7 +124,7 @@ impl Funnel {
         if self.window.in_flight() > self.window.size() / 4 {
             self.window.let_grow();
         }
-        (self.taken, self.moved_at) = (self.taken + 1, now);
+        (self.taken, self.moved_at, self.used) = (self.taken + 1, now, self.window.in_flight());
         Rank { number: self.taken, taken_at: now, cost }
     }
 
@@ -144,18 +161,34 @@ impl Funnel {
     pub fn finish(&mut self, now: Time, rank: Rank, took: Duration, terms: Terms) -> bool {
         let (sent, was_full) = ((rank.taken_at, rank.cost), self.window.is_full());
         self.distance.note_answer(took);
+        self.note_latest(now, took);
         if !self.pass(now, rank) {
             return false;
         }
         self.delay = if self.delay.is_zero() { took } else { (self.delay * 3 + took) / 4 };
+        let weight = (now - self.lasting.1).div_duration_f32(FORGET_AFTER).min(0.125);
+        self.lasting = (self.lasting.0.mul_f32(1.0 - weight) + took.mul_f32(weight), now);
         let (quickest, width) = (self.quickest.note(now, took), self.window.size());
         let allowed = terms.allowed;
         let (delay, is_narrow) = (self.delay, self.window.is_narrow());
         self.distance
             .consider(now, Finding { delay, quickest, allowed, width, is_narrow, was_full });
         let allowed = self.far().unwrap_or(allowed);
-        self.window.learn(now, sent, took, Terms { allowed, ..terms });
+        let queue = self.latest.iter().map(|it| it.1).fold(took, Duration::min);
+        if queue > allowed && !was_full {
+            // It has grown ahead of the need, and would take many long round trips to bind.
+            self.window.narrow_to(self.used);
+        }
+        self.window.learn(now, sent, queue, Terms { allowed, ..terms });
         true
+    }
+
+    fn note_latest(&mut self, now: Time, took: Duration) {
+        if self.latest.len() == LATEST_ANSWERS {
+            self.latest.pop_front();
+        }
+        while self.latest.pop_front_if(|it| now - it.0 >= LATEST_WITHIN).is_some() {}
+        self.latest.push_back((now, took));
     }
 }
 
@@ -203,6 +236,20 @@ mod tests {
         let widths = widths(1000, |count| MS * 200 * count as u32);
         assert_eq!(widths[5], 2);
         assert!(widths.iter().sum::<usize>() < 2200 && widths.iter().all(|&it| it <= 8));
+    }
+
+    #[test]
+    fn answers_that_are_late_only_on_average_do_not_narrow_it() {
+        let (mut funnel, mut now) = (Funnel::new(32), Time(0));
+        let mut delays = [20, 200, 60, 300].map(|it| MS * it).into_iter().cycle();
+        for _ in 0..30 {
+            let ranks = fill(&mut funnel, now);
+            now = now + MS * 300;
+            for (rank, took) in ranks.into_iter().zip(&mut delays) {
+                funnel.finish(now, rank, took, Terms { most: 1000.0, ..TERMS });
+            }
+        }
+        assert_eq!(funnel.window().size(), 1000);
     }
 
     #[test]

@@ -18,7 +18,9 @@ use rcgen::{
 };
 
 use crate::certificate::{AUTHORITY_NAME, PROJECT_URI, VOLUME_URI, authority_in};
-use crate::credential::{AUTHORITY, CERTIFICATE, PERMIT_KEY, PRIVATE_KEY, contents, encode};
+use crate::credential::{
+    AUTHORITY, CERTIFICATE, LATER_PERMIT_KEY, PERMIT_KEY, PRIVATE_KEY, contents, encode,
+};
 use crate::{Certificate, Credential, Error, Identity, Serial, write_private};
 
 const SECRETS: &str = "secrets.pem";
@@ -90,10 +92,23 @@ impl Authority {
         parse().ok_or_else(|| Error::invalid(&path, "it is damaged; restore it from a backup"))
     }
 
-    /// Replaces the key with a new one. The old one is trusted until it is revoked.
-    pub fn rotate(self) -> Result<Self, Error> {
+    /// Replaces its own key and that of the permits. The old ones are trusted until it is revoked.
+    pub fn rotate(mut self) -> Result<Self, Error> {
+        let serial = self.serials.next();
+        let key = [&serial.0.to_be_bytes()[..], &rand::random::<[u8; 32]>()].concat();
+        self.blocks.push(Pem::new(LATER_PERMIT_KEY, key));
+        self.succeed_as(serial)
+    }
+
+    /// For a cluster that may still have processes of release 3, which know only the first such key.
+    pub fn rotate_keeping_permit_key(self) -> Result<Self, Error> {
+        let serial = self.serials.next();
+        self.succeed_as(serial)
+    }
+
+    fn succeed_as(self, serial: Serial) -> Result<Self, Error> {
         let (serial, key, blocks) =
-            Self::begin(&self.folder, self.serials.next(), self.blocks.clone(), Some(&self))?;
+            Self::begin(&self.folder, serial, self.blocks.clone(), Some(&self))?;
         Ok(Self { serial, key, blocks, ..self })
     }
 
@@ -158,9 +173,10 @@ impl Authority {
         write_private(&record, &encode(std::slice::from_ref(&signed)))?;
 
         let tagged = |tag| self.blocks.iter().filter(move |block| block.tag() == tag).cloned();
+        let permit_keys = tagged(PERMIT_KEY).chain(tagged(LATER_PERMIT_KEY));
         let blocks = ([signed].into_iter().chain(tagged(ENDORSEMENT).rev()))
             .chain([Pem::new(PRIVATE_KEY, key.serialize_der())])
-            .chain(tagged(PERMIT_KEY).filter(|_| identity.role.is_storage()))
+            .chain(permit_keys.filter(|_| identity.role.is_storage()))
             .chain(tagged(AUTHORITY));
         Credential::from_blocks(blocks.collect())
             .ok_or_else(|| Error::invalid(&self.folder, "it is damaged; restore it from a backup"))

@@ -17,12 +17,14 @@ pub(crate) const CERTIFICATE: &str = "CERTIFICATE";
 pub(crate) const PRIVATE_KEY: &str = "PRIVATE KEY";
 pub(crate) const AUTHORITY: &str = "HOLDFAST AUTHORITY";
 pub(crate) const PERMIT_KEY: &str = "HOLDFAST PERMIT KEY";
+/// The serial of the authority that brought it, and then the key.
+pub(crate) const LATER_PERMIT_KEY: &str = "HOLDFAST LATER PERMIT KEY";
 
 #[derive(Clone)]
 pub struct Credential {
     pub certificate: Certificate,
-    /// Only managers and servers have it.
-    pub permit_key: Option<[u8; 32]>,
+    /// Oldest first, each with the first authority that it came with. Only managers and servers have any.
+    permit_keys: Vec<(Serial, [u8; 32])>,
     pub(crate) signer: Arc<CertifiedKey>,
     pub(crate) authorities: Vec<(Serial, CertificateDer<'static>)>,
     pub(crate) blocks: Vec<Pem>,
@@ -43,12 +45,27 @@ impl Credential {
             .map(|der| Some((authority_in(der)?, der.to_vec().into())))
             .collect::<Option<Vec<_>>>()?;
         let certificate = Certificate::parse(chain.first()?)?;
-        let permit_key = contents(&blocks, PERMIT_KEY).next().and_then(|key| key.try_into().ok());
+        let first =
+            contents(&blocks, PERMIT_KEY).map(|key| Some((Serial(0), key.try_into().ok()?)));
+        let later = contents(&blocks, LATER_PERMIT_KEY).map(|block| {
+            let (serial, key) = block.split_first_chunk()?;
+            Some((Serial(u64::from_be_bytes(*serial)), key.try_into().ok()?))
+        });
+        let permit_keys = first.chain(later).collect::<Option<Vec<_>>>()?;
         let signer = Arc::new(CertifiedKey::from_der(chain, key.into(), &tls::PROVIDER).ok()?);
         // The last blocks are these, so a file that is still being copied is not taken.
         let is_whole = authorities.iter().any(|&(serial, _)| serial == certificate.authority)
-            && permit_key.is_some() == certificate.identity.role.is_storage();
-        is_whole.then_some(Self { certificate, permit_key, signer, authorities, blocks })
+            && permit_keys.is_empty() != certificate.identity.role.is_storage();
+        is_whole.then_some(Self { certificate, permit_keys, signer, authorities, blocks })
+    }
+
+    /// Oldest first, each with the authorities under which it was the newest.
+    pub fn permit_keys(&self) -> impl Iterator<Item = ([u8; 32], Vec<Serial>)> {
+        self.permit_keys.iter().enumerate().map(|(index, &(first, key))| {
+            let next = self.permit_keys.get(index + 1).map(|it| it.0);
+            let is_its = |it: &Serial| first <= *it && next.is_none_or(|next| *it < next);
+            (key, self.authorities.iter().map(|it| it.0).filter(is_its).collect())
+        })
     }
 
     pub fn save(&self, path: &Path) -> Result<(), Error> {

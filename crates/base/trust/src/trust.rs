@@ -155,7 +155,7 @@ mod tests {
         let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let first = Authority::create(dir.path()).unwrap();
         let old = holder(&first, "server-a");
-        first.rotate().unwrap().rotate().unwrap();
+        first.rotate_keeping_permit_key().unwrap().rotate().unwrap();
         let third = Authority::open(dir.path()).unwrap();
         let (mut new, peer) = (holder(&third, "server-b"), holder(&third, "hypervisor-c"));
         let foreign = holder(&Authority::create(other.path()).unwrap(), "server-a");
@@ -163,7 +163,9 @@ mod tests {
         assert_eq!(verdict(&new, &foreign), Err(Distrust::Foreign));
         new.revoked.extend(third.predecessors());
         assert_eq!([verdict(&new, &peer), verdict(&new, &old)], [Ok(()), Err(Distrust::Foreign)]);
-        assert!(new.own.permit_key == old.own.permit_key && peer.own.permit_key.is_none());
+        let [old, new, peer] = [old, new, peer].map(|it| Vec::from_iter(it.own.permit_keys()));
+        assert_eq!(new[0], (old[0].0, Vec::from_iter(third.predecessors())));
+        assert!(new[1].0 != old[0].0 && new[1].1 == [third.serial()] && peer.is_empty());
     }
 
     #[test]

@@ -4,9 +4,10 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::Time;
+use holdfast_block::{Time, VolumeId};
 use holdfast_map::MapReceipt;
 use holdfast_wire::control::Tenure;
+use rustc_hash::FxHashMap;
 
 use crate::elder::Elder;
 use crate::idle_checks::IdleChecks;
@@ -35,6 +36,8 @@ pub struct Context {
     pub for_visitors: VecDeque<(u64, Result<Answer, Error>)>,
     /// Reads that have fallen through their volumes, for the lane to take further.
     pub parent_reads: VecDeque<ParentRead>,
+    /// The volume of each body that has streams, unless it has the body's id.
+    pub owners: FxHashMap<VolumeId, VolumeId>,
     /// For the newest map that this lane has obeyed, or that its retained writes were made under.
     pub receipt: Option<MapReceipt>,
     /// The one at which new regions of shared memory are written.
@@ -100,6 +103,10 @@ rare_paths! {
     GaveUp => "gateway: silent stream or link restarted",
     Fenced => "gateway: fenced",
     LayerLeftUnderLoad => "gateway: snapshot cut with requests in flight",
+    ReadOtherBody => "gateway: read fell through to the volume's other body",
+    TurnedUnderLoad => "gateway: volume changed bodies with requests in flight",
+    AwaitedFences => "gateway: moving volume waited to fence both bodies",
+    ParentMoved => "gateway: clone's read followed its parent's move",
     ReadFellThrough => "gateway: clone's read fell through to a parent",
     PatchFellThrough => "gateway: partial block merged with a parent's",
     SealedReadRepeated => "gateway: read of sealed layers repeated",
@@ -113,8 +120,13 @@ rare_paths! {
     FlatteningBegun => "gateway: flattening begun",
 }
 
-#[derive(Default)]
 pub struct RareCounts([u64; RARE_NAMES.len()]);
+
+impl Default for RareCounts {
+    fn default() -> Self {
+        Self([0; RARE_NAMES.len()])
+    }
+}
 
 impl RareCounts {
     pub fn count(&mut self, path: Rare) {

@@ -35,6 +35,10 @@ pub trait Host: Send {
     /// Of every lane.
     fn notes(&self) -> Vec<Note>;
 
+    fn notes_of(&self, guest: GuestId) -> Vec<Note> {
+        self.notes().into_iter().filter(|it| it.guest == guest).collect()
+    }
+
     /// Puts `new` in the place of `old`, in one step. That needs no room if there is an `old`.
     fn put_note(&mut self, old: Option<Note>, new: Note) -> io::Result<()>;
 

@@ -15,12 +15,19 @@ const WRITES_AVERAGED: u32 = 32;
 const MARGIN: u32 = 4;
 /// About what a stream's first opening costs its lane and its three servers.
 const PER_OPENING: Duration = Duration::from_micros(40);
+/// So many first openings go at once. The rest are spread out, so that the volumes in use can pass them.
+const OPENINGS_AT_ONCE: u32 = 256;
+const PER_SPREAD_OPENING: Duration = Duration::from_micros(60);
+/// They go in batches, which share their packets.
+const BATCH_EVERY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Lateness {
     mean: Duration,
     /// When all the first openings so far should have had their turns.
     openings_until: Time,
+    /// The same, had none of them been hurried.
+    spread_until: Time,
 }
 
 impl Lateness {
@@ -28,7 +35,15 @@ impl Lateness {
         self.mean = self.mean - self.mean / WRITES_AVERAGED + took / WRITES_AVERAGED;
     }
 
-    /// When a new stream's turn should come. A lane that starts opens all its streams at once, and would
+    /// When to open a new stream, unless its volume is used first.
+    pub fn spread_opening(&mut self, now: Time) -> Time {
+        let turn = self.spread_until.max(now);
+        self.spread_until = turn + PER_SPREAD_OPENING;
+        let wait = (turn - now).saturating_sub(PER_SPREAD_OPENING * OPENINGS_AT_ONCE);
+        now + BATCH_EVERY * (wait.as_nanos() / BATCH_EVERY.as_nanos()) as u32
+    }
+
+    /// When a new stream's answer should come. A lane that starts opens many streams at once, and would
     /// otherwise spend most of its time on asking after those that only wait in line.
     pub fn queue_opening(&mut self, now: Time) -> Time {
         let turn = self.openings_until.max(now);

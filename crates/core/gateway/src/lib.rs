@@ -43,7 +43,7 @@ mod volume;
 pub use config::{Config, Fairness, Limits, Timing};
 pub use guest::{Answer, ClientId, Completion, Error, GuestId, Origin, Pin, Receipt, Rest, Span};
 pub use handshake::{Asked, Event, Frontend, Hello, Parting, Verdict};
-pub use holdfast_request::{Life, MAX_DATA_BYTES, Request, SECTOR_BYTES};
+pub use holdfast_request::{Life, MAX_DATA_BYTES, Request, SECTOR_BYTES, Zeroing};
 pub use host::{EVERY_VOLUME, Host, Name, Note, Program, Region, Standing};
 pub use lane::Lane;
 pub use meetings::Meetings;

@@ -18,9 +18,9 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// Not for opening a stream, whose permit only its volume can name.
     pub fn ask(&mut self, site: &Site, mut stream: StreamId, request: Request) {
         let permit = match request {
-            Request::Open { .. } => self.permits.of((stream.volume, stream.volume)),
             Request::Locate { .. } => self.permits.in_group(stream.group),
             _ => None,
         };

@@ -1,12 +1,16 @@
-//! One extent on its way down through the snapshots that a clone or an export rests on.
+//! One extent on its way down through the snapshots that a clone or an export rests on. While a volume
+//! moves, its own layers in the other body come first.
 //!
 //! Invariant: each block comes from the first source that has it, and was checked against the
 //! checksum that was made for it in that source's volume.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, LayerId, ObjectKey, VolumeId};
+use holdfast_block::{
+    Block, ChecksumKey, Content, Extent, GroupId, LayerId, Layers, ObjectKey, VolumeId,
+};
 use holdfast_map::{Attestation, Challenge, Pass, Source};
 use holdfast_wire::stream::{Read, Request};
 
@@ -22,6 +26,8 @@ pub struct ParentRead {
     pub with_data: bool,
     pub purpose: Purpose,
     pub class: Class,
+    /// The volume's own layers that are still to be read, each run on a stream to its home. They precede the sources.
+    pub runs: VecDeque<Layers>,
     pub sources: Arc<[Source]>,
     /// One for each block of the extent. Those still sought are absent.
     pub blocks: Vec<Block>,
@@ -84,6 +90,7 @@ impl ParentRead {
             with_data,
             purpose,
             class,
+            runs: VecDeque::new(),
             sources,
             blocks,
             attestations: Vec::new(),
@@ -114,17 +121,28 @@ impl ParentRead {
         self.obstacle.is_none().then_some(group)
     }
 
-    /// In the present source, from the first block that is still sought to the last.
-    pub fn sought(&self) -> Extent {
-        let source = &self.sources[self.depth];
+    /// From the first block that is still sought to the last.
+    pub fn missing(&self) -> Extent {
         let first = self.blocks.iter().position(is_absent).expect("it is not over");
         let last = self.blocks.iter().rposition(is_absent).expect("it is not over");
-        let layer = source.layers.highest().expect("a sound source has a layer");
         Extent {
-            object: ObjectKey { volume: source.volume, index: self.extent.object.index, layer },
             first: self.extent.first + first as u16,
             count: (last - first + 1) as u16,
+            ..self.extent
         }
+    }
+
+    /// Those, in the present source.
+    pub fn sought(&self) -> Extent {
+        let source = &self.sources[self.depth];
+        let layer = source.layers.highest().expect("a sound source has a layer");
+        let object = ObjectKey { volume: source.volume, index: self.extent.object.index, layer };
+        Extent { object, ..self.missing() }
+    }
+
+    /// Goes on with the same snapshots, in the bodies that they have now.
+    pub fn follow(&mut self, sources: Arc<[Source]>) {
+        (self.sources, self.detour, self.proven_shape) = (sources, None, None);
     }
 
     /// Its share of the group's window, at most.
@@ -164,8 +182,18 @@ impl ParentRead {
 
     /// Takes an answer that it accepts, and moves on to the next source.
     pub fn absorb(&mut self, answer: Vec<Block>, empty_after: u32) {
+        self.fill_in(answer, empty_after);
+        self.depth += 1;
+    }
+
+    pub fn absorb_run(&mut self, answer: Vec<Block>) {
+        self.fill_in(answer, 0);
+        self.runs.pop_front();
+    }
+
+    fn fill_in(&mut self, answer: Vec<Block>, empty_after: u32) {
         self.ahead = self.ahead.map(|it| it.min(empty_after));
-        let skipped = usize::from(self.sought().first - self.extent.first);
+        let skipped = usize::from(self.missing().first - self.extent.first);
         let blocks = &mut self.blocks[skipped..][..answer.len()];
         let is_partly_hidden = !blocks.iter().all(is_absent);
         for (block, mut found) in blocks.iter_mut().zip(answer) {
@@ -178,7 +206,6 @@ impl ParentRead {
                 *block = found;
             }
         }
-        self.depth += 1;
     }
 
     /// So many objects after this one are in none of the groups that hold it, in any source.

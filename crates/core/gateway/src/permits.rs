@@ -10,7 +10,7 @@ use holdfast_map::{LaneId, Signed};
 
 #[derive(Default)]
 pub struct Permits {
-    /// By the granted volume, and the volume that it reads or writes.
+    /// By the granted volume, and the body that it reads or writes.
     held: BTreeMap<(VolumeId, VolumeId), Signed>,
     /// For each group, one of those that names it.
     by_group: BTreeMap<GroupId, (VolumeId, VolumeId)>,
@@ -22,12 +22,15 @@ impl Permits {
         permits: Vec<(VolumeId, Signed)>,
         is_granted: impl Fn(VolumeId) -> bool,
     ) {
+        let mut has_lost_groups = false;
         for (id, signed) in permits {
             let key = (id, signed.permit.volume);
             self.by_group.extend(signed.permit.groups.iter().map(|&group| (group, key)));
-            self.held.insert(key, signed);
+            let count = signed.permit.groups.len();
+            has_lost_groups |=
+                self.held.insert(key, signed).is_some_and(|it| it.permit.groups.len() > count);
         }
-        if self.held.extract_if(.., |&(id, _), _| !is_granted(id)).count() > 0 {
+        if self.held.extract_if(.., |&(id, _), _| !is_granted(id)).count() > 0 || has_lost_groups {
             self.by_group.clear();
             for (&key, signed) in &self.held {
                 self.by_group.extend(signed.permit.groups.iter().map(|&group| (group, key)));

@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::ShardId;
 
-/// One volume's stream to the group at one position in its record.
+/// One volume's stream to one group. `stripe` counts from the first that it has had in this attachment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamKey {
     pub volume: VolumeId,

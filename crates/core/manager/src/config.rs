@@ -10,6 +10,9 @@ pub struct Config {
     pub build: Build,
     /// How long a drive may be away before its copies are rebuilt elsewhere.
     pub rebuild_grace: Duration,
+    /// For which the body that a volume has left is kept, while some gateway has yet to hear of that. Afterwards
+    /// that gateway's guests must wait for a manager.
+    pub move_grace: Duration,
     /// The same, for a group that cannot take writes until it has another copy.
     pub urgent_grace: Duration,
     /// How long a drive or server that has limped must keep up before it is counted again.
@@ -45,6 +48,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             build: Build::default(),
+            move_grace: Duration::from_secs(10),
             rebuild_grace: Duration::from_secs(600),
             urgent_grace: Duration::from_secs(10),
             probation: Duration::from_secs(20),

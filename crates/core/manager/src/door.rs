@@ -56,6 +56,8 @@ pub enum FromLane {
 }
 
 pub struct Report {
+    /// It counts only as one gateway's word among all the busy ones'.
+    pub backlog: holdfast_wire::control::Backlog,
     pub start: u64,
     /// It decides only whether the lane is sent its own grants again.
     pub revision: u64,
@@ -129,6 +131,7 @@ fn vet_report(
         unreached,
         traffic,
         sequel,
+        backlog,
     } = report;
     let Traffic { per_second: _, commits_per_second: _, commits, busiest, slow_commits } = &traffic;
     if !commits.is_sound() || busiest.len() > Traffic::MOST_BUSIEST {
@@ -166,6 +169,7 @@ fn vet_report(
         unreached: unreached.iter().copied().take(MOST_UNREACHED).collect(),
         traffic,
         sequel: *sequel,
+        backlog: *backlog,
     }))
 }
 
@@ -181,6 +185,7 @@ fn vet_volume(mut report: VolumeReport) -> VolumeReport {
         is_writing: _,
         has_two_machines: _,
         // What the gateway may ask for with these depends on the record when the task edits it.
+        has_opened: _,
         vacated_below: _,
         left_jointly: _,
         parents: _,

@@ -2,18 +2,16 @@
 //!
 //! Invariant: a volume has a few at most, and only a gateway that it is granted to adds to them.
 
-use std::collections::BTreeMap;
-
 use holdfast_block::{Time, VolumeId};
 use holdfast_wire::slow_commits::{SlowCommit, Slowest};
+use rustc_hash::FxHashMap;
 
 use crate::api::SlowCommitInfo;
-use crate::lending::Lent;
 use crate::mirror::Mirror;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct SlowCommits {
-    volumes: Lent<BTreeMap<VolumeId, Slowest>>,
+    volumes: FxHashMap<VolumeId, Slowest>,
     sweep_at: Time,
 }
 

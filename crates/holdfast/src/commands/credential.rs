@@ -22,6 +22,11 @@ use crate::units::{date, parse_duration};
 const STRANGERS: &str = "of whose credentials this authority has no record. They are a thief's, unless \
     its folder was restored from a backup. In that case give them new ones with `holdfast credential issue`";
 
+const RELEASE_WITH_LATER_KEYS: u8 = 4;
+const SHARED_KEYS: &str = "Its machine also had keys that it shared with others. `holdfast credential rotate \
+    --authority` replaces that of the permits, and `holdfast credential etcd` a manager's for etcd. See \
+    docs/operating/security.md.";
+
 #[derive(Subcommand)]
 pub enum Credential {
     /// Sign credentials, and print where each was written. It needs the authority, not a cluster.
@@ -36,7 +41,11 @@ pub enum Credential {
     /// Refuse credentials for ever, and end their connections.
     Revoke(Revoke),
     /// Replace etcd-tls/ with files for the etcd members that the cluster file now lists.
-    Etcd,
+    Etcd {
+        /// Write a ca.pem that refuses every earlier certificate instead. First give each member the present one.
+        #[arg(long)]
+        retire: bool,
+    },
     /// Print a read-only token for the HTTP API, which is revoked with your credential.
     Token {
         #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
@@ -72,7 +81,7 @@ pub struct Rotate {
     /// Every credential that is not revoked, even if it has expired.
     #[arg(long, group = "which")]
     all: bool,
-    /// Make a new authority first, and then do as --all does.
+    /// Make a new authority and a new key to the permits first, and then do as --all does.
     #[arg(long, group = "which")]
     authority: bool,
     #[arg(long, value_name = "DURATION", default_value = "730d", value_parser = parse_duration)]
@@ -130,7 +139,16 @@ impl Credential {
             Self::List { json } => list(&cluster, json),
             Self::Rotate(rotate) => rotate.run(&cluster),
             Self::Revoke(revoke) => revoke.run(&cluster),
-            Self::Etcd => {
+            Self::Etcd { retire: true } => {
+                cluster.authority()?;
+                let retired = cluster.etcd.retire_earlier_authorities();
+                let count = retired.context("cannot retire etcd's earlier certificates")?;
+                eprintln!(
+                    "Retired {count}. Each etcd member refuses them once it has been restarted with this file."
+                );
+                print(&format!("{}\n", cluster.etcd.ca.display()))
+            }
+            Self::Etcd { retire: false } => {
                 cluster.authority()?;
                 cluster.etcd.reissue_certificate().context("cannot write etcd's certificate")?;
                 eprintln!(
@@ -179,6 +197,7 @@ impl Rotate {
         // Only the managers know who has been revoked, and so must not be let back in.
         let asked = is_sweeping.then(|| Client::new(cluster).current_credentials());
         let known = asked.transpose()?.unwrap_or_default();
+        let upgrade = self.authority.then(|| Client::new(cluster).upgrade_status()).transpose()?;
         let mut authority = cluster.authority()?;
         let mut chosen = survey(authority.issued()?, &known);
         let strangers = names_of(chosen.extract_if(.., |it| it.forged));
@@ -190,8 +209,15 @@ impl Rotate {
             let is_known = chosen.iter().any(|it| it.certificate.identity == *identity);
             ensure!(is_known, "{identity} has never been issued; see `holdfast credential list`");
         }
-        if self.authority {
-            authority = authority.rotate()?;
+        match upgrade.map(|it| it.active_release >= RELEASE_WITH_LATER_KEYS) {
+            Some(true) => authority = authority.rotate()?,
+            Some(false) => {
+                authority = authority.rotate_keeping_permit_key()?;
+                eprintln!(
+                    "warning: the key to the permits stays as it is. Repeat this after `holdfast upgrade finish`."
+                );
+            }
+            None => {}
         }
         for Listed { certificate: Certificate { identity, hosts, volumes, project, .. }, .. } in
             chosen
@@ -268,8 +294,13 @@ impl Revoke {
         let new: Vec<_> = serials.difference(&known.revoked).copied().collect();
         client.revoke(&new)?;
         eprintln!("Revoked {} for ever.", new.len());
+        let mut roles = BTreeSet::new();
         for Listed { certificate: Certificate { serial, identity, .. }, .. } in hit {
             eprintln!("  {serial} of {identity}");
+            roles.extend((!self.superseded).then_some(identity.role));
+        }
+        if roles.contains(&Role::Server) || roles.contains(&Role::Manager) {
+            eprintln!("{SHARED_KEYS}");
         }
         let strangers =
             names_of(all.into_iter().filter(|it| it.forged && is_hit(&serials, &it.certificate)));

@@ -35,7 +35,7 @@ pub struct Args {
     /// For `holdfast local down`, which removes the shared memory as a reboot would.
     // Lets a local cluster pretend that a host has rebooted; there is no gain to measure. 0 by
     // default, because it tells the gateway that no guest has survived. Never set it on a real
-    // host. See journal/bug-lost-shared-memory-is-not-noticed.md.
+    // host. See journal/bugs/lost-shared-memory-is-not-noticed.md.
     #[arg(long, hide = true, default_value_t = 0)]
     simulated_boot: u64,
 
@@ -52,7 +52,7 @@ pub struct Args {
     // Lets clients on other machines, such as a backup host, use volumes. No gain was measured, and
     // no reason for the default is recorded. It opens a port, is always write-through, and gives a
     // writable volume one TCP client at a time
-    // (journal/bug-dead-tcp-connection-overwrites-saved-data.md). Turn it on for a client that
+    // (journal/bugs/dead-tcp-connection-overwrites-saved-data.md). Turn it on for a client that
     // cannot use the unix socket: docs/operating/security.md.
     #[arg(long, value_name = "ADDRESS:PORT")]
     nbd_listen: Option<SocketAddr>,
@@ -61,7 +61,7 @@ pub struct Args {
     // Admits clients that have no certificate; no gain in speed was measured. Off because any local
     // user could then open any volume. Turn it on for a client such as `nbd-client`, on a machine
     // whose users are all trusted. No journal entry covers the choice (see
-    // docs/operating/security.md); journal/bug-bare-name-enters-the-next-volume.md has a risk.
+    // docs/operating/security.md); journal/bugs/bare-name-enters-the-next-volume.md has a risk.
     #[arg(long, requires = "nbd_listen")]
     nbd_plain: bool,
 

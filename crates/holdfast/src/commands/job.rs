@@ -56,6 +56,7 @@ pub fn run(Args { json, action }: Args, cluster: Option<&Path>) -> Result<()> {
             ensure!(job.state != JobState::Done, "it is too late to cancel {id}, which is done");
             match job.state {
                 JobState::Cancelled => eprintln!("Cancelled {id}"),
+                JobState::Running => eprintln!("Cancelled {id}, which is now undoing its work"),
                 _ => eprintln!("{}. No earlier request can begin it now.", not_running(&id)),
             }
             job
@@ -73,9 +74,10 @@ fn watch(client: &Client, id: &str, timeout: Duration) -> Result<JobInfo> {
     })?;
     match job.state {
         JobState::Done => eprintln!("{id} is done"),
-        JobState::Cancelled => {
-            bail!("{id} has been cancelled; repeat its command if it is still wanted")
-        }
+        JobState::Cancelled => match job.cancelled_because {
+            Some(why) => bail!("{id} has been cancelled, because {why}"),
+            None => bail!("{id} has been cancelled; repeat its command if it is still wanted"),
+        },
         JobState::Unknown => bail!(not_running(id)),
         JobState::Running => bail!("{id} has not finished, and goes on; see `holdfast status`"),
     }

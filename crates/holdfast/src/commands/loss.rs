@@ -53,7 +53,7 @@ pub struct AcceptLoss {
     /// their groups have gone on without.
     // Lets a returned drive rejoin its group; there is no gain to measure. Off because it may hold
     // the only copy of saved writes. Give it once you have an image of the drive, or do not want
-    // them. See journal/bug-overruled-drive-is-overwritten.md.
+    // them. See journal/bugs/overruled-drive-is-overwritten.md.
     #[arg(long, conflicts_with_all = ["keep_old_data", "distrust_survivors"])]
     discard_newer: bool,
 }

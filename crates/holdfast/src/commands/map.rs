@@ -33,7 +33,7 @@ pub enum Map {
     Confirm {
         /// Give up only those old managers, and no drive.
         // Keeps the votes of drives that are merely off; there is no gain to measure. Off because the command's
-        // main use is for drives. `status` advises it when managers are lost. See journal/bug-map-confirm.md.
+        // main use is for drives. `status` advises it when managers are lost. See journal/bugs/map-confirm.md.
         #[arg(long)]
         managers: bool,
     },

@@ -20,6 +20,7 @@ mod local;
 mod loss;
 mod manager;
 mod map;
+mod moves;
 mod places;
 mod pool;
 mod project;

@@ -41,7 +41,7 @@ pub struct Drain {
     cancel: bool,
     /// Also have groups stop waiting for last writes that only its absent drives may have. Those are lost for ever.
     // Lets a stalled group go on; there is no gain to measure. Off because the drive may yet bring those
-    // writes back. Give it when the drive is gone for good. See journal/bug-plain-drain-gives-blocks-up.md.
+    // writes back. Give it when the drive is gone for good. See journal/bugs/plain-drain-gives-blocks-up.md.
     #[arg(long, conflicts_with = "cancel")]
     give_up_blocks: bool,
 }
@@ -56,7 +56,7 @@ pub struct Remove {
     /// Go on even if it may have the last good copy of some blocks, which are then lost for ever.
     // Lets a removal end although a block is missed; there is no gain to measure. Off because the
     // drive may yet bring that block back. Give it when the drive is gone for good. See
-    // journal/bug-first-removal-gives-blocks-up.md.
+    // journal/bugs/first-removal-gives-blocks-up.md.
     #[arg(long)]
     give_up_blocks: bool,
 }

@@ -90,6 +90,23 @@ enum Action {
         #[arg(long, conflicts_with = "cancel")]
         gateway: Option<String>,
     },
+    /// Move a volume to another pool, with its snapshots. Its guest carries on meanwhile.
+    ///
+    /// Given neither a pool nor a tier, a volume that has grown is spread over more groups of its own pool.
+    Move {
+        name: String,
+        #[arg(long, value_name = "NAME")]
+        pool: Option<String>,
+        /// Any pool of this tier will do.
+        #[arg(long, value_name = "NAME")]
+        tier: Option<String>,
+        /// Print the job's id, and do not wait for it.
+        #[arg(long)]
+        no_wait: bool,
+        /// Call it off. What has been written in the new pool is copied back.
+        #[arg(long, conflicts_with_all = ["pool", "tier"])]
+        cancel: bool,
+    },
     /// List the volumes, by name.
     List(Filter),
     /// Give a volume another name, and so another URI. Refused while a guest has it open. It is left detached.
@@ -179,7 +196,7 @@ enum Action {
         name: String,
         /// Take it even from under a guest, and do not wait for the gateway. Writes not yet flushed there are lost.
         // As for `attach --force`: off because unflushed writes may be lost, and meant for a host
-        // that is dead or cut off. journal/bug-late-forced-detach.md has a risk.
+        // that is dead or cut off. journal/bugs/late-forced-detach.md has a risk.
         #[arg(long)]
         force: bool,
     },
@@ -347,6 +364,21 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
                 "Flattening {name}; interrupting this command does not stop it, but --cancel does"
             );
             changed(client.at_gateway(gateway).flatten(&name, timeout)?, "Flattened")
+        }
+        Action::Move { name, cancel: true, no_wait, .. } => {
+            super::moves::cancel(&client, &name, no_wait)?;
+            changed(client.show(&name)?, "No longer moving")
+        }
+        Action::Move { name, pool, tier, no_wait: true, .. } => {
+            let job = client.move_volume(&name, pool, tier)?;
+            if json {
+                return print_json(&job);
+            }
+            crate::listing::print(&format!("{}\n", job.id))
+        }
+        Action::Move { name, pool, tier, .. } => {
+            let outcome = super::moves::run(&client, &name, (pool, tier))?;
+            changed(client.show(&name)?, outcome)
         }
         Action::Resize { name, size, domain, qmp } => {
             let monitor = qmp

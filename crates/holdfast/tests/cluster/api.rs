@@ -182,6 +182,7 @@ pub fn try_every_operation(cluster: Cluster) -> Result<Times> {
     api.ask("dismissLoss", &["whole"], Value::Null)?;
     api.ask("showRevision", &[], Value::Null)?;
     api.ask("revocations", &[], Value::Null)?;
+    api.ask("marks", &[], Value::Null)?;
     api.ask("confirmMap", &[], Value::Null)?;
     api.ask("confirmManagers", &[], Value::Null)?;
     api.ask("rebuildMap", &[], json!({"apply": true}))?;

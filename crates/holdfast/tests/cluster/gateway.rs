@@ -18,7 +18,9 @@ use holdfast_nbd::{Command, Errno, client};
 use rustix::io::ioctl_fionread;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{BLOCK, MIB, connect, expect_at, is_root, noise, refused, save, spec};
+use crate::support::{
+    BLOCK, MIB, await_reload, connect, expect_at, is_root, noise, refused, save, spec,
+};
 
 const GATEWAY: [&str; 1] = ["gateway1"];
 
@@ -219,15 +221,12 @@ fn over_tcp_no_second_client_passes_for_an_idle_one_after_a_reload() -> Result<(
     let mut first = connect(&remote)?;
     save(&mut first, &data)?;
     for _ in 0..2 {
-        let mut witness = connect(&local)?;
-        gateway.signal(Signal::HUP)?;
-        eventually("the reload", || Ok(witness.flush().is_err().then_some(())))?;
+        await_reload(&local, || gateway.signal(Signal::HUP))?;
         connect(&local)?.flush()?;
         let second = Client::connect(&remote);
         assert!(matches!(second, Err(client::Error::Refused(_))), "a second client is let in");
     }
-    assert!(first.flush().is_err(), "it must redial");
-    expect_at(&mut connect(&remote)?, 0, &data)?;
+    expect_at(&mut first, 0, &data)?;
     cluster.finish()
 }
 

@@ -66,18 +66,42 @@ fn await_stall(cluster: &Cluster, words: &str) -> Result<()> {
     })
 }
 
+fn cut_once_the_marks_are_saved(cluster: &mut Cluster, disk: &mut Client) -> Result<()> {
+    // The first change of the files may be of earlier writes.
+    for _ in 0..2 {
+        let read = |it| fs::read(cluster.dir().join(format!("state/manager-{it}.marks"))).ok();
+        let before = [0, 1, 2].map(read);
+        save(disk, &noise(1, MIB))?;
+        eventually("new marks", || Ok((0..3).all(|it| read(it) != before[it]).then_some(())))?;
+    }
+    cluster.cut_everything(1)
+}
+
+/// An empty file stands for that of a manager which has been off.
+#[test]
+fn a_manager_with_old_marks_lets_no_drive_start_until_it_has_those_of_most() -> Result<()> {
+    let (mut cluster, _disk) = imaged(cut_once_the_marks_are_saved)?;
+    fs::write(cluster.dir().join("state/manager-2.marks"), "")?;
+    cluster.drive_paths()?.iter().try_for_each(|drive| cluster.roll_back_drive(drive))?;
+    let mut stopped = cluster.out_of_action();
+    stopped.retain(|name| !["manager1", "manager2"].contains(&name.as_str()));
+    cluster.start(&stopped)?;
+    eventually("the drives", || Ok(cluster.status().ok().filter(|it| it.drives.len() == 3)))?;
+    // Time enough for every drive to start, if it may.
+    thread::sleep(Duration::from_secs(3));
+    let drives = cluster.status()?.drives;
+    assert!(drives.iter().all(|it| it.condition != "up"), "they serve on old marks");
+    cluster.start(&["manager1"])?;
+    await_stall(&cluster, "have gone back")?;
+    cluster.start(&["manager2"])?;
+    cluster.run("accept-loss --all --keep-old-data --yes")?;
+    cluster.wait_healthy()?;
+    cluster.finish()
+}
+
 #[test]
 fn after_a_cut_of_the_site_two_images_wait_for_the_intact_third() -> Result<()> {
-    let (mut cluster, _disk) = imaged(|cluster, disk| {
-        // The first change of the files may be of earlier writes.
-        for _ in 0..2 {
-            let read = |it| fs::read(cluster.dir().join(format!("state/manager-{it}.marks"))).ok();
-            let before = [0, 1, 2].map(read);
-            save(disk, &noise(1, MIB))?;
-            eventually("new marks", || Ok((0..3).all(|it| read(it) != before[it]).then_some(())))?;
-        }
-        cluster.cut_everything(1)
-    })?;
+    let (mut cluster, _disk) = imaged(cut_once_the_marks_are_saved)?;
     start_all_but_the_third_on_two_images(&mut cluster)?;
     await_stall(&cluster, "have gone back")?;
     cluster.start(&SERVERS[2..])?;
@@ -119,9 +143,8 @@ fn a_group_stops_for_newer_saved_writes_and_can_go_on_without_them() -> Result<(
 fn a_gateways_receipts_outlast_its_reloads() -> Result<()> {
     let (mut cluster, _disk) = imaged(|cluster, _| {
         for _ in 0..2 {
-            let mut probe = open(cluster, "db")?;
-            cluster.reload(&["gateway1"])?;
-            eventually("the reload", || Ok(probe.read(0, BLOCK as u32).err()))?;
+            let uri = cluster.run("volume uri db")?.trim().parse()?;
+            await_reload(&uri, || cluster.reload(&["gateway1"]))?;
         }
         cluster.cut_servers(1)
     })?;

@@ -10,15 +10,26 @@ use holdfast_campaign::{Cluster, eventually};
 use holdfast_local::claim_address;
 
 use crate::gateway::replace_gateway;
-use crate::support::{MIB, PROCESSOR, spec, used_bytes};
+use crate::support::{MIB, PROCESSOR, spec, spec_with, used_bytes};
 
 fn image() -> Result<Image> {
     Image::beside(&spec().program)
 }
 
 fn cut(frontend: Frontend, kinds: &[Cut], cuts: u32) -> Result<()> {
-    let plan = Plan { spec: spec(), image: image()?, frontend, seed: 1, cuts, kinds: kinds.into() };
-    guests::run(&plan).map(drop)
+    guests::run(&plan(frontend, kinds, cuts)?).map(drop)
+}
+
+fn plan(frontend: Frontend, kinds: &[Cut], cuts: u32) -> Result<Plan> {
+    let (kinds, pools) = (kinds.into(), Vec::new());
+    Ok(Plan { spec: spec(), image: image()?, frontend, seed: 1, cuts, kinds, pools })
+}
+
+#[test]
+fn postgresql_keeps_what_it_confirmed_when_the_power_fails_amid_a_move() -> Result<()> {
+    let (spec, pools) = (spec_with("--pool other"), vec!["other".into(), "default".into()]);
+    let plan = plan(Frontend::Nbd, &[Cut::Everything, Cut::Storage], 2)?;
+    guests::run(&Plan { spec, pools, ..plan }).map(drop)
 }
 
 #[test]

@@ -34,6 +34,7 @@ mod machines;
 mod map_rebuild;
 mod migration;
 mod mistaken_guests;
+mod moves;
 mod old_etcd;
 mod overtaken_commands;
 mod owners;

@@ -1,6 +1,8 @@
 //! What the tests share.
 
 use std::fs;
+use std::io::Read;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -64,6 +66,17 @@ pub fn proposals(cluster: &Cluster) -> Result<usize> {
 
 pub fn connect(uri: &Uri) -> Result<Client> {
     Ok(Client::connect_with(uri, &Options { timeout: PATIENCE, ..Options::default() })?)
+}
+
+/// Returns once the gateway that serves `local` has let go of a connection which it cannot pass on.
+pub fn await_reload(local: &Uri, reload: impl FnOnce() -> Result<()>) -> Result<()> {
+    let socket = local.to_string().split_once("socket=").expect("it is local").1.to_owned();
+    let mut in_handshake = UnixStream::connect(socket)?;
+    in_handshake.set_read_timeout(Some(PATIENCE))?;
+    in_handshake.read_exact(&mut [0; 18])?;
+    reload()?;
+    ensure!(in_handshake.read(&mut [0])? == 0, "the gateway spoke out of turn");
+    Ok(())
 }
 
 pub fn noise(seed: u64, bytes: usize) -> Vec<u8> {

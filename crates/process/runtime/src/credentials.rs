@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::{env, fs, io};
 
 use holdfast_map::PermitKey;
-use holdfast_trust::{Authority, Certificate, Error, Identity, Keyring, Role, Terms};
+use holdfast_trust::{Authority, Certificate, Error, Identity, Keyring, Role, Serial, Terms};
 
 use crate::ClusterFile;
 use crate::machine_watch::MachineWatch;
@@ -15,8 +15,31 @@ use crate::machine_watch::MachineWatch;
 const FIRST_ADMIN: &str = "root";
 const CHOSEN: &str = "HOLDFAST_CREDENTIAL";
 
-pub(crate) fn permit_key(keyring: &Keyring) -> PermitKey {
-    PermitKey::new(keyring.trust().own.permit_key.expect("managers and servers have it"))
+/// A manager's or a server's key to the permits, which follows its credential and the revocations.
+pub(crate) struct PermitKeyWatch {
+    keyring: Arc<Keyring>,
+    changes_seen: u64,
+}
+
+impl PermitKeyWatch {
+    pub fn new(keyring: &Arc<Keyring>) -> Self {
+        Self { keyring: keyring.clone(), changes_seen: keyring.changes() }
+    }
+
+    pub fn key(&self) -> PermitKey {
+        let trust = self.keyring.trust();
+        let numbers = |serials: Vec<Serial>| serials.iter().map(|it| it.0).collect();
+        let editions = trust.own.permit_keys().map(|(key, serials)| (key, numbers(serials)));
+        let mut key = PermitKey::of_editions(editions);
+        key.retire(|serial| trust.revoked.contains(&Serial(serial)));
+        key
+    }
+
+    /// Costs no lock unless the keyring has changed.
+    pub fn poll(&mut self) -> Option<PermitKey> {
+        let changes = self.keyring.changes();
+        (std::mem::replace(&mut self.changes_seen, changes) != changes).then(|| self.key())
+    }
 }
 
 impl ClusterFile {

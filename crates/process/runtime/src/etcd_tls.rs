@@ -1,7 +1,8 @@
 //! The certificate with which etcd's members and the managers know each other.
 //!
 //! Invariant: the authority's key is never stored, so nobody can make a second certificate. To add
-//! an address takes a new authority, which is trusted beside the earlier ones.
+//! an address, or to shut a machine out, takes a new authority. That is trusted beside the earlier ones
+//! until they are retired, so that the members can change one at a time.
 
 use std::fs;
 use std::io;
@@ -10,6 +11,10 @@ use std::path::Path;
 use axum::http::Uri;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::RootCertStore;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 
 use crate::EtcdAccess;
 
@@ -35,12 +40,38 @@ impl EtcdAccess {
         self.write(Path::new(""), pems)
     }
 
+    /// Leaves only the authority of the present certificate. Says how many others there were.
+    pub fn retire_earlier_authorities(&self) -> io::Result<usize> {
+        let own = CertificateDer::from_pem_file(&self.certificate).map_err(io::Error::other)?;
+        let all = pem::parse_many(fs::read(&self.ca)?).map_err(io::Error::other)?;
+        let present = all.iter().find(|it| has_signed(it.contents().into(), &own));
+        let present = present.ok_or_else(|| {
+            io::Error::other("no authority in ca.pem has signed it; run `holdfast credential etcd`")
+        })?;
+        holdfast_trust::write_private(&self.ca, &pem::encode(present)).map_err(io::Error::other)?;
+        Ok(all.len() - 1)
+    }
+
+    /// For noticing a change.
+    pub(crate) fn read_files(&self) -> Option<Vec<u8>> {
+        let files = [&self.ca, &self.certificate, &self.key].map(|it| fs::read(it).ok());
+        Some(files.into_iter().collect::<Option<Vec<_>>>()?.concat())
+    }
+
     fn write(&self, folder: &Path, pems: [String; 3]) -> io::Result<()> {
         for (path, pem) in [&self.ca, &self.certificate, &self.key].into_iter().zip(pems) {
             holdfast_trust::write_private(&folder.join(path), &pem).map_err(io::Error::other)?;
         }
         Ok(())
     }
+}
+
+fn has_signed(authority: CertificateDer, certificate: &CertificateDer) -> bool {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates([authority]);
+    let provider = holdfast_trust::PROVIDER.clone();
+    let judge = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build();
+    judge.is_ok_and(|it| it.verify_client_cert(certificate, &[], UnixTime::now()).is_ok())
 }
 
 fn generate(hosts: Vec<String>) -> Result<[String; 3], rcgen::Error> {
@@ -59,6 +90,23 @@ fn generate(hosts: Vec<String>) -> Result<[String; 3], rcgen::Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The last reissue was cut off after it had added its authority.
+    #[test]
+    fn only_the_authority_of_the_present_certificate_outlasts_a_retirement() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [ca, certificate, key] = ["ca", "certificate", "key"].map(|it| folder.path().join(it));
+        let access = EtcdAccess { endpoints: vec!["https://a".into()], ca, certificate, key };
+        access.issue_certificate(Path::new(""), vec!["a".into()])?;
+        access.reissue_certificate()?;
+        let authorities = || pem::parse_many(fs::read(&access.ca).unwrap()).unwrap();
+        let (present, certificate) = (authorities().remove(0), fs::read(&access.certificate)?);
+        access.reissue_certificate()?;
+        fs::write(&access.certificate, certificate)?;
+        assert_eq!(access.retire_earlier_authorities()?, 2);
+        assert_eq!(authorities(), [present]);
+        Ok(())
+    }
 
     /// So a kill or a full disk cannot take the earlier authorities.
     #[test]

@@ -6,12 +6,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::{Extension, Router};
-use holdfast_trust::{Anonymous, Chain, Distrust, Keyring, distrust_in};
+use holdfast_trust::{
+    Accepted, Anonymous, Chain, Distrust, Keyring, Presented, Trust, distrust_in,
+};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -41,7 +43,29 @@ pub struct Peer {
     pub address: SocketAddr,
     pub is_encrypted: bool,
     /// Empty unless it has proved that this is its own.
-    pub chain: Chain,
+    chain: Arc<Chain>,
+    /// All the requests of a connection share it, since checking signatures would be most of their cost.
+    presented: Arc<Mutex<Option<Presented>>>,
+}
+
+impl Peer {
+    fn new(address: SocketAddr, is_encrypted: bool, chain: Chain) -> Self {
+        Self { address, is_encrypted, chain: chain.into(), presented: Arc::default() }
+    }
+
+    pub fn has_certificate(&self) -> bool {
+        !self.chain.is_empty()
+    }
+
+    /// What a new connection with its certificate would be told now.
+    pub fn judge(&self, trust: &Arc<Trust>) -> Result<Accepted, Distrust> {
+        let mut kept = self.presented.lock().expect("no panic under this lock");
+        let presented = match &mut *kept {
+            Some(presented) => presented,
+            None => kept.insert(Presented::new(trust, self.chain.to_vec())?),
+        };
+        presented.review(trust).map(|()| presented.certificate().clone())
+    }
 }
 
 /// It stops when this is dropped.
@@ -129,14 +153,14 @@ async fn greet(
     let mut first = [0];
     timeout(HEAD_TIMEOUT, stream.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE] {
-        return serve(stream, Peer { address, is_encrypted: false, chain: Vec::new() }, app).await;
+        return serve(stream, Peer::new(address, false, Vec::new()), app).await;
     }
     let acceptor = TlsAcceptor::from(doorman.keyring().trust().answering(Anonymous::Allowed));
     match timeout(HEAD_TIMEOUT, acceptor.accept(stream).into_fallible()).await? {
         Ok(stream) => {
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
             is_known.store(!chain.is_empty(), Ordering::Relaxed);
-            serve(stream, Peer { address, is_encrypted: true, chain }, app).await
+            serve(stream, Peer::new(address, true, chain), app).await
         }
         Err((error, mut stream)) => {
             distrust_in(&error).into_iter().for_each(|why| doorman.handle_refusal(address, why));

@@ -32,8 +32,8 @@ pub struct MachineWatch {
 pub(crate) struct Seen {
     /// `None` until the file has been read again.
     pub control_plane: Option<(Vec<ManagerAddress>, EtcdAccess)>,
-    /// The authorities that sign etcd's certificates. Only managers' machines have them.
-    pub etcd_authorities: Option<Vec<u8>>,
+    /// etcd's authorities, certificate and key. Only managers' machines have them.
+    pub etcd_files: Option<Vec<u8>>,
     pub lacks_cluster_file: bool,
     pub cannot_save: bool,
 }
@@ -77,8 +77,8 @@ impl MachineWatch {
         let before = self.seen();
         let now = Seen {
             lacks_cluster_file: file.is_none(),
-            etcd_authorities: (file.as_ref().and_then(|it| std::fs::read(&it.etcd.ca).ok()))
-                .or(before.etcd_authorities.clone()),
+            etcd_files: (file.as_ref().and_then(|it| it.etcd.read_files()))
+                .or(before.etcd_files.clone()),
             control_plane: file.map(|it| (it.managers, it.etcd)).or(before.control_plane.clone()),
             cannot_save: self.has_write_failed.load(Ordering::Relaxed) || !has_room(state),
         };

@@ -202,10 +202,16 @@ class Driver(driver.VolumeDriver):
             self._api.post(path("volumes", volume.name, "reconnect"))
 
     def retype(self, context: Any, volume: objects.Volume, new_type: Any, diff: Any, host: Any) -> bool:
-        """A volume keeps its pool, so Cinder must copy it to reach another tier."""
+        """Holdfast moves it to another tier, with its snapshots, while its guest goes on."""
         tier = self._tier(new_type["id"])
         if tier and tier != self._api.get(path("volumes", volume.name))["tier"]:
-            return False
+            job = self._api.post(path("volumes", volume.name, "jobs"), kind="move", tier=tier)
+            while job["state"] == "running":
+                time.sleep(0.5)
+                job = self._api.get(path("jobs", job["id"]))
+            if self._api.get(path("volumes", volume.name))["tier"] != tier:
+                why = job.get("cancelled_because", "the move was cancelled")
+                raise api.Conflict(f"{volume.name} has not reached the tier {tier}, because {why}")
         self._fit(volume.name, new_type["id"], volume.size)
         return True
 

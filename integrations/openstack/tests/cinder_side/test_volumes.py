@@ -111,7 +111,8 @@ def test_a_type_names_a_tier(cinder, cluster):
 
     volume = cinder.volume(volume_type_id=of_tier("default"))
     assert cluster.ask(f"volume show {volume.name}")["tier"] == "default"
-    assert not cinder.driver.retype(cinder.context, volume, {"id": of_tier("nvme")}, None, None)
+    with pytest.raises(Exception, match="no tier named"):
+        cinder.driver.retype(cinder.context, volume, {"id": of_tier("nvme")}, None, None)
     with pytest.raises(Exception, match="no tier named"):
         cinder.volume(volume_type_id=of_tier("nvme"))
 

@@ -100,7 +100,7 @@ impl Machine {
         command.args(["--pdeathsig", "KILL", "qemu-system-x86_64"]);
         command.args("-accel tcg -M q35 -m 512 -nodefaults -display none -no-reboot".split(' '));
         // Without room for a second processor, QEMU leaves out the guest's memory barriers, and a
-        // disk's interrupt can be lost; see journal/bug-emulated-guest-misses-an-interrupt.md.
+        // disk's interrupt can be lost; see journal/bugs/emulated-guest-misses-an-interrupt.md.
         command.args(["-smp", "1,maxcpus=2"]);
         let [kernel, initramfs] = image.kernel_and_initramfs();
         command.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);

@@ -123,6 +123,8 @@ pub struct Plan {
     pub seed: u64,
     pub cuts: u32,
     pub kinds: Vec<Cut>,
+    /// If there are any, each cut falls amid a move to the next of them.
+    pub pools: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -199,6 +201,13 @@ impl Trial<'_> {
             self.set_drives(Faults::slow(LAG))?;
             self.await_commits(2 * CLIENTS)?;
         }
+        let pool = self.plan.pools.iter().cycle().nth(round as usize - 1);
+        let moving = pool.map(|it| format!("volume move {VOLUME} --pool {it}"));
+        if let Some(command) = &moving {
+            self.cluster.run(&format!("{command} --no-wait"))?;
+            thread::sleep(Duration::from_millis(self.rng.random_range(0..3000)));
+            self.say(self.cluster.run("job list")?.trim());
+        }
         self.say(&format!("Cut {round}, during {clients}: {cut}"));
         self.strike(cut)?;
         self.set_drives(Faults::default())?;
@@ -219,6 +228,7 @@ impl Trial<'_> {
             self.say(&format!("The cluster is back, and {clients} carried on with no error"));
         }
         self.machine.run("recover_database")?;
+        moving.map(|it| self.cluster.run(&it)).transpose()?;
         let ledger = self.ledger()?;
         ledger.check(&self.machine.run("list_transfers")?)?;
         self.machine.run("check_database")?;

@@ -314,6 +314,7 @@ fn of_a_report_with(it: Intruder, step: Move) {
             remote_clients: 0,
             serial: it.grants[&volume].attachments.serial,
             step: Some(step),
+            has_opened: Default::default(),
         };
         let (commit_p99, stalled_for) = (Some(Duration::ZERO), Some(Duration::ZERO));
         let busiest = vec![VolumeTraffic {
@@ -341,6 +342,7 @@ fn of_a_report_with(it: Intruder, step: Move) {
             unreached: vec![holdfast_map::ServerId(1)],
             traffic,
             sequel: holdfast_wire::control::Sequel { number: 1, follows: Some(1) }.into(),
+            backlog: holdfast_wire::control::Backlog::Standing.into(),
         };
         // What one report says is shown only until the next.
         it.check_manager();

@@ -124,6 +124,7 @@ impl Intruder {
             remote_clients: 0,
             serial: 0,
             step: None,
+            has_opened: Default::default(),
         }];
         self.take(Step::Report(Box::new(LaneReport { volumes, ..LaneReport::default() })));
         self.take(Step::Wait { millis: 1500 });

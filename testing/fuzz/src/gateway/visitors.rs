@@ -49,6 +49,7 @@ impl Intruder {
             remote_clients: 0,
             serial,
             step: Some(step),
+            has_opened: Default::default(),
         }];
         self.take(Step::Report(Box::new(LaneReport { volumes, ..LaneReport::default() })));
     }

@@ -51,6 +51,8 @@ pub struct Congestion {
     pub cuts_a_server: bool,
     /// The load begins as the whole site returns from a power cut, with one server limping and a drive in a hundred dead.
     pub site_returns: bool,
+    /// The visitors come after a second, and first zero their objects, one piece at a time.
+    pub visitors_erase: bool,
     /// The longest that the story waits for it to drain.
     pub patience: Duration,
 }
@@ -259,7 +261,9 @@ impl Story<'_> {
             let total: f64 = (0..process.guests.len().saturating_sub(1)).map(weight).sum();
             let Some((visitor, others)) = process.guests.split_last_mut() else { continue };
             let span = world.now..world.now + it.lasts;
-            let surge = Surge::new(VISITORS_GAP, span.clone(), &mut world.dice).visiting();
+            let arrival = span.start + millis(1000) * u32::from(it.visitors_erase);
+            let surge = Surge::new(VISITORS_GAP, arrival..span.end, &mut world.dice)
+                .visiting(it.visitors_erase);
             visitor.surge = Some(Box::new(surge));
             for (rank, guest) in others.iter_mut().enumerate() {
                 let gap =

@@ -144,6 +144,10 @@ impl Guest {
                 );
                 volume::Request::Write { offset: extent.offset, data: data.into(), fua }
             }
+            Request::Zero { extent, fua } => {
+                let (length, kind) = (extent.length as u32, volume::Zeroing::Sparse);
+                volume::Request::Zero { offset: extent.offset, length, fua, kind }
+            }
             _ => volume::Request::Flush,
         };
         self.flushes += u64::from(request == Request::Flush);

@@ -32,6 +32,8 @@ pub struct Surge {
     pub commit_waits: Vec<Duration>,
     /// How far a visitor has read. Others write only single blocks, and read nothing.
     scanned: Option<u64>,
+    /// What it has yet to zero before that.
+    to_erase: u64,
     /// When it last got an answer, or began to wait for one.
     served_at: Time,
     /// The longest that it has had none.
@@ -59,6 +61,7 @@ impl Surge {
             to_flush: BTreeSet::new(),
             commit_waits: Vec::new(),
             scanned: None,
+            to_erase: 0,
             served_at: span.start,
             longest_stall: Duration::ZERO,
             first_commit_at: None,
@@ -66,8 +69,8 @@ impl Surge {
         }
     }
 
-    pub fn visiting(self) -> Self {
-        Self { scanned: Some(0), ..self }
+    pub fn visiting(self, erases: bool) -> Self {
+        Self { scanned: Some(0), to_erase: OBJECTS * OBJECT_BYTES * u64::from(erases), ..self }
     }
 
     pub fn is_visitor(&self) -> bool {
@@ -84,6 +87,13 @@ impl Surge {
         let is_scan = |it| matches!(it, Request::Read(it) if it.length == SCANNED_AT_ONCE);
         if under_way().count() >= VISITORS_DEPTH {
             return None;
+        }
+        if under_way().any(|it| matches!(it, Request::Zero { .. })) {
+            return None;
+        }
+        if self.to_erase > 0 {
+            self.to_erase -= SCANNED_AT_ONCE;
+            return Some(Request::zero(self.to_erase, SCANNED_AT_ONCE));
         }
         if *scanned < OBJECTS * OBJECT_BYTES {
             *scanned += SCANNED_AT_ONCE;
@@ -151,7 +161,7 @@ impl Surge {
         let stall = now - std::mem::replace(&mut self.served_at, now);
         self.longest_stall = self.longest_stall.max(stall);
         self.blocks_written += blocks_written_by(request);
-        if request.modifies() {
+        if matches!(request, Request::Write { .. }) {
             self.to_flush.insert((slot, began));
         } else if slot < PLACES && request == Request::Flush {
             self.first_commit_at.get_or_insert(now);

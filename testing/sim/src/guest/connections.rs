@@ -127,7 +127,12 @@ impl World<'_> {
         } else {
             guest.knock = None;
             guest.greetings += 1;
-            guest.connections.push((client, self.disks[disk].history.connect()));
+            let history = &mut self.disks[disk].history;
+            let connection = match guest.connections.first().filter(|_| guest.deposed) {
+                Some(&(_, other)) => history.connect_beside(other),
+                None => history.connect(),
+            };
+            guest.connections.push((client, connection));
             if is_new {
                 guest.has_disk = true;
                 guest.attachment = lane.attachment(guest.attachment.volume).expect("it admits");

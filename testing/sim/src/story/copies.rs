@@ -61,8 +61,9 @@ impl World<'_> {
                 compared += other.len() as u64;
             }
             for (place, held) in &truth {
-                let deleted =
-                    |disk: &crate::guest::Disk| disk.deleted && disk.info.id == place.0.volume;
+                let deleted = |disk: &crate::guest::Disk| {
+                    disk.deleted && disk.info.id == self.mover.owner_of(place.0.volume)
+                };
                 if self.disks.iter().any(deleted) && !self.is_read_by_a_clone(place.0) {
                     return Err(
                         self.failure("a deleted volume remains", format!("{group} {place:?}"))

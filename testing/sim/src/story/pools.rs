@@ -18,7 +18,7 @@ const STRETCH: Duration = Duration::from_secs(8);
 
 impl World<'_> {
     /// The default pool has three servers of quick drives, and the second has six that take 2 ms.
-    fn beside_a_slow_pool(seed: u64) -> Result<Self, Failure> {
+    pub(super) fn beside_a_slow_pool(seed: u64) -> Result<Self, Failure> {
         let mut scenario = Scenario::draw(seed, Some(Profile::Limp));
         let (racks, servers_per_rack, drives_per_shard, gateways, lanes_per_gateway) =
             (3, 3, 1, 1, 1);
@@ -48,7 +48,12 @@ impl World<'_> {
         (0..self.slots.len()).filter(|&it| self.pool_of_slot(it) != PoolId::DEFAULT).collect()
     }
 
-    fn add_guests(&mut self, count: usize, tier: &str, workload: Workload) -> Result<(), Failure> {
+    pub(super) fn add_guests(
+        &mut self,
+        count: usize,
+        tier: &str,
+        workload: Workload,
+    ) -> Result<(), Failure> {
         (0..count).try_for_each(|_| {
             self.create_volume_in(Some(tier.to_owned()), workload.clone()).map(drop)
         })

@@ -20,7 +20,9 @@ impl World<'_> {
     pub(super) fn settle_archive(&mut self) -> Result<(), Failure> {
         self.wait_out_storm()?;
         self.restart_harmed_drives();
+        self.mover.rests = true;
         self.await_health()?;
+        self.await_moves()?;
         self.insist("a snapshot does not become ready", |world| {
             Ok(world.confirm_snapshots()?.then_some(()))
         })?;
@@ -98,7 +100,9 @@ impl World<'_> {
             };
             let all = contents.len();
             let kept = contents.filter(|(object, _)| object.volume == VolumeId::CATALOG).count();
-            if kept > MOST_CATALOG_BLOCKS || kept < all {
+            // Every body that a move leaves is listed as deleted.
+            let most = MOST_CATALOG_BLOCKS * (1 + usize::from(self.scenario.has_moves));
+            if kept > most || kept < all {
                 return false;
             }
             (blocks, objects) = (blocks + kept as u64, objects + u64::from(kept > 0));
@@ -108,7 +112,8 @@ impl World<'_> {
     }
 
     fn check_layers(&self, disks: &[usize]) -> Result<(), Failure> {
-        let is_live = |volume| disks.iter().any(|&disk| self.disks[disk].info.id == volume);
+        let is_live =
+            |body| disks.iter().any(|&disk| self.disks[disk].info.id == self.mover.owner_of(body));
         for objects in self.objects_on_drives()? {
             let places = objects.chunk_by(|a, b| (a.volume, a.index) == (b.volume, b.index));
             let mut places = places.filter(|layers| is_live(layers[0].volume));

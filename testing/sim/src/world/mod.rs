@@ -43,6 +43,7 @@ const MAX_EVENTS: u64 = 30_000_000;
 #[allow(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum Event {
     Run(Pid),
+    Mover,
     Network(network::Event),
     Etcd(etcd::Event),
     /// The guests may send a little more.
@@ -80,6 +81,7 @@ pub struct World<'a> {
     pub tally: Tally,
     pub trace: Option<Trace<'a>>,
     pub digest: u64,
+    pub mover: crate::mover::Mover,
     pub events: u64,
     pids: FxHashMap<Endpoint, Pid>,
     event_queue: EventQueue<Event>,
@@ -93,7 +95,9 @@ impl<'a> World<'a> {
         let mut dice = Dice::new(!scenario.seed);
         let mut world = Self {
             key: ChecksumKey::new(std::array::from_fn(|_| dice.word() as u8)),
-            releases: releases::Releases::new(scenario.seed | u64::from(scenario.is_serviced())),
+            releases: releases::Releases::new(
+                scenario.seed | u64::from(scenario.is_serviced() || scenario.has_moves),
+            ),
             scenario,
             dice,
             now: Time(0),
@@ -116,6 +120,7 @@ impl<'a> World<'a> {
             tally: Tally::watching(),
             trace,
             digest: 0,
+            mover: Default::default(),
             events: 0,
             pids: FxHashMap::default(),
             event_queue: EventQueue::default(),
@@ -188,6 +193,7 @@ impl<'a> World<'a> {
             Event::Etcd(event) => self.handle_etcd(event),
             Event::Pace => self.pace_guests(),
             Event::Undo(undo) => self.undo(undo),
+            Event::Mover => self.run_mover(),
             Event::Errand(id) => self.run_errand(id),
         }
         if self.events == MAX_EVENTS && self.scenario.profile != Profile::Endurance {

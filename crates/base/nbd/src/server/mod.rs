@@ -35,6 +35,7 @@ mod export;
 mod handshake;
 mod reply;
 mod request;
+mod suspension;
 
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::BorrowedFd;
@@ -46,6 +47,7 @@ use self::handshake::{Choice, Handshake, Outcome};
 pub use self::reply::Segment;
 use self::request::{Header, Refusal};
 pub use self::request::{Request, Ticket};
+pub use self::suspension::Suspended;
 use crate::buffers::{Inbox, Outbox};
 use crate::protocol::{REQUEST_HEADER_BYTES, REQUEST_MAGIC, request as kind};
 

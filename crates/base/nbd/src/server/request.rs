@@ -1,6 +1,6 @@
 //! Judging a request. Invariant: its header alone decides, so a refused payload is never stored.
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 
 use super::Terms;
 use crate::protocol::{request as kind, request_flag as flag};
@@ -72,6 +72,15 @@ impl Header {
             offset: bytes.get_u64(),
             length: bytes.get_u32(),
         }
+    }
+
+    /// The reverse.
+    pub fn put(&self, bytes: &mut Vec<u8>) {
+        bytes.put_u16(self.flags);
+        bytes.put_u16(self.kind);
+        bytes.put_u64(self.cookie);
+        bytes.put_u64(self.offset);
+        bytes.put_u32(self.length);
     }
 
     pub fn payload_bytes(&self) -> usize {

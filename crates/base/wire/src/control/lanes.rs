@@ -89,6 +89,17 @@ pub struct LaneReport {
     pub unreached: Vec<holdfast_map::ServerId>,
     pub traffic: Traffic,
     pub sequel: Since<4, super::Sequel>,
+    pub backlog: Since<4, Backlog>,
+}
+
+/// Whether a lane has had more to send in the last second than the way to most servers carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Backlog {
+    /// It has sent nothing.
+    #[default]
+    Unknown,
+    Clear,
+    Standing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +124,8 @@ pub struct VolumeReport {
     pub step: Option<Move>,
     /// Two virtual machines have it open, so a migration within this host has yet to end.
     pub has_two_machines: Since<3, bool>,
+    /// The body that the volume is moving to, if the lane has an open stream to each of its groups.
+    pub has_opened: Since<4, Option<VolumeId>>,
 }
 
 /// How far a gateway has got in flattening a clone. Once true, each stays true whoever says it.

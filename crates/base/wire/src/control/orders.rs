@@ -1,7 +1,8 @@
 //! What managers tell a server's shards to do.
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Route, VersionVector};
+use holdfast_format::Since;
+use holdfast_map::{Body, Route, Site, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog;
@@ -47,6 +48,8 @@ pub struct Orders {
     pub vote: holdfast_map::Vote,
     /// Of the map that these come from. A drive obeys nothing unless that contains its own version.
     pub versions: VersionVector,
+    /// The primaries of the groups that `layer_tasks` carry from.
+    pub sources: Since<4, Vec<(GroupId, Site)>>,
 }
 
 /// The last deletes that their volumes' groups could not save. Every drive keeps them instead.
@@ -74,6 +77,7 @@ pub struct Purge {
 /// explains the layers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayerTask {
+    /// One of its bodies.
     pub volume: VolumeId,
     /// Rises whenever a snapshot is deleted, or an export or a flattening ends.
     pub shape: u64,
@@ -82,6 +86,32 @@ pub struct LayerTask {
     pub sealed_below: LayerId,
     /// Of sealed layers only. A group works on one at a time, and ignores others meanwhile.
     pub merge: Option<LayerMerge>,
+    pub carry: Since<4, Option<Box<Carry>>>,
+}
+
+/// Copies another body's layers into the task's, from `from` up to the task's `sealed_below`. That number names
+/// this work for ever, since no later carrying into the same body has it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Carry {
+    pub source: Body,
+    pub from: LayerId,
+    /// Of the task's body.
+    pub groups: Vec<GroupId>,
+    /// The move can no longer be given up for nothing.
+    pub may_use_headroom: bool,
+}
+
+impl Carry {
+    /// Those of the source's groups that have objects of this one, each with its position.
+    pub fn sources_of(&self, group: GroupId) -> impl Iterator<Item = (usize, GroupId)> {
+        let place = self.groups.iter().position(|&it| it == group);
+        let (mut period, mut rest) = (self.groups.len(), self.source.groups.len());
+        while rest > 0 {
+            (period, rest) = (rest, period % rest);
+        }
+        let sources = self.source.groups.iter().copied().enumerate();
+        sources.filter(move |(at, _)| place.is_some_and(|place| place % period == at % period))
+    }
 }
 
 impl LayerTask {

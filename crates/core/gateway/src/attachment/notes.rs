@@ -54,15 +54,15 @@ pub struct Past {
 
 impl Past {
     pub fn of(cx: &Context, guest: GuestId) -> Self {
-        let mut notes = cx.host.notes();
-        notes.retain(|it| it.guest == guest);
+        let notes = cx.host.notes_of(guest);
         let is_unknown = cx.host.started_at(guest) < cx.tenure.unknown_before
             && notes.iter().all(|it| it.tenure != cx.tenure.since);
         Self { guest, notes, is_unknown }
     }
 
     fn by_name(&self, name: &str) -> impl Iterator<Item = &Note> {
-        self.notes.iter().filter(move |it| it.name == Name::new(name))
+        let name = Name::new(name);
+        self.notes.iter().filter(move |it| it.name == name)
     }
 
     pub fn has_opened(&self, name: &str) -> bool {

@@ -24,7 +24,8 @@ impl Lane {
     /// The volume whose snapshot this export shows. `None` for anything but an export.
     pub fn origin(&self, export: VolumeId) -> Option<VolumeId> {
         let grant = self.attachments.get(&export)?.grant();
-        grant.backing.sources.first().filter(|_| grant.volume.is_export()).map(|it| it.volume)
+        let own = grant.backing.sources.first().filter(|_| grant.volume.is_export())?;
+        Some(grant.backing.origin.unwrap_or(own.volume))
     }
 
     /// Whether the volume's attachment has a name, and so a vhost-user socket of its own.
@@ -46,6 +47,11 @@ impl Lane {
 
     pub fn is_connected(&self, volume: VolumeId, guest: GuestId) -> bool {
         self.clients.values().any(|it| (it.volume, it.origin) == (volume, Origin::Local(guest)))
+    }
+
+    /// Whether it has the volume's present attachment open, by the notes that outlive a process.
+    pub fn has_open(&self, volume: VolumeId, guest: GuestId) -> bool {
+        self.attachment(volume).is_some_and(|id| self.notes.bound(&self.cx, id, guest).is_some())
     }
 
     /// Whether it has been admitted, and has not lost its disk since.

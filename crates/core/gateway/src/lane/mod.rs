@@ -82,6 +82,7 @@ impl Lane {
             timers: Default::default(),
             completions: VecDeque::new(),
             parent_reads: VecDeque::new(),
+            owners: FxHashMap::default(),
             for_visitors: VecDeque::new(),
             receipt: None,
             release: Default::default(),
@@ -179,18 +180,20 @@ impl Lane {
         let volume = self.volumes.get_mut(&id)?;
         self.used_bytes -= volume.used_bytes();
         let outcome = act(volume, &mut self.cx);
+        while let Some(parent_read) = self.cx.parent_reads.pop_front() {
+            if let Some(parent_read) = volume.read_run(&mut self.cx, parent_read) {
+                self.sealed.read_parent(&mut self.cx, parent_read);
+            }
+        }
         volume.unstage_ended();
         volume.note_rest(&mut self.cx);
         self.used_bytes += volume.used_bytes();
-        while let Some(parent_read) = self.cx.parent_reads.pop_front() {
-            self.sealed.read_parent(&mut self.cx, parent_read);
-        }
         Some(outcome)
     }
 
     fn with_stream(&mut self, key: StreamKey, act: impl FnOnce(&mut Stream, &mut Context)) {
         self.with_volume(key.volume, |volume, cx| {
-            volume.with_stream(cx, key.stripe, |stream, cx, _| act(stream, cx));
+            volume.with_stream(cx, volume.position_of(key), |stream, cx, _| act(stream, cx));
         });
     }
 
@@ -225,7 +228,9 @@ impl Lane {
             match sender {
                 RouteUser::Sealed(group) => self.sealed.dispatch(&mut self.cx, group),
                 RouteUser::Stream(key) => {
-                    self.with_volume(key.volume, |volume, cx| volume.dispatch(cx, key.stripe));
+                    self.with_volume(key.volume, |volume, cx| {
+                        volume.dispatch(cx, volume.position_of(key))
+                    });
                 }
                 RouteUser::Visit(..) => unreachable!("the holder schedules a visitor's reads"),
             }
@@ -248,7 +253,9 @@ impl Lane {
                 continue;
             };
             self.with_volume(key.volume, |volume, cx| {
-                volume.with_stream(cx, key.stripe, |stream, cx, _| stream.move_on(cx, from, to));
+                volume.with_stream(cx, volume.position_of(key), |stream, cx, _| {
+                    stream.move_on(cx, from, to)
+                });
             });
         }
     }
@@ -269,11 +276,9 @@ impl Lane {
             self.sealed.handle_reply(&mut self.cx, id, reply);
             return self.finish_parent_reads();
         }
-        self.with_volume(id.volume, |volume, cx| {
-            let stripe = volume.stripe_in(id.group)?;
-            let Revocation(why) = volume.with_stream(cx, stripe, |stream, cx, outstanding| {
-                stream.handle_reply(cx, outstanding, id, reply)
-            })?;
+        let owner = self.cx.owners.get(&id.volume).copied().unwrap_or(id.volume);
+        self.with_volume(owner, |volume, cx| {
+            let Revocation(why) = volume.handle_reply(cx, id, reply)?;
             // The new holder's fence can outrun the news of the handover, and is no cause for alarm.
             if !volume.is_at_rest() {
                 volume.revoke(cx, why);

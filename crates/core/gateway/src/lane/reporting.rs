@@ -118,6 +118,7 @@ mod tests {
             step: (is_opening && id == volumes)
                 .then(|| Move::Admit { id: AttachmentId::drawn(VolumeId(id), 1), ticket: 1 }),
             has_two_machines: false.into(),
+            has_opened: Default::default(),
         };
         let report = LaneReport { volumes: (1..=volumes).map(volume).collect(), ..<_>::default() };
         let now = Time(0) + Duration::from_millis(ms);

@@ -63,17 +63,23 @@ impl Relayed {
     }
 }
 
+fn join_groups(cx: &mut Context, grant: &Grant, start: u64) {
+    let id = grant.volume.id;
+    for &group in &grant.volume.groups {
+        cx.routes.join(group, RouteUser::Visit(id, group), (id, Claim { generation: 0, start }));
+    }
+}
+
+fn leave_groups(cx: &mut Context, grant: &Grant) {
+    for &group in &grant.volume.groups {
+        cx.routes.leave(group, RouteUser::Visit(grant.volume.id, group));
+    }
+}
+
 impl Visit {
     /// It follows the volume's groups from now on, so a handover finds their primaries connected.
     pub fn begin(cx: &mut Context, grant: Grant, start: u64) -> Self {
-        let id = grant.volume.id;
-        for &group in &grant.volume.groups {
-            cx.routes.join(
-                group,
-                RouteUser::Visit(id, group),
-                (id, Claim { generation: 0, start }),
-            );
-        }
+        join_groups(cx, &grant, start);
         Self {
             grant,
             start,
@@ -86,15 +92,18 @@ impl Visit {
 
     /// Returns the requests that are unanswered.
     pub fn end(self, cx: &mut Context) -> Vec<Waiting> {
-        for &group in &self.grant.volume.groups {
-            cx.routes.leave(group, RouteUser::Visit(self.grant.volume.id, group));
-        }
+        leave_groups(cx, &self.grant);
         self.queue.into_iter().map(|relayed| relayed.waiting).collect()
     }
 
     pub fn follow(&mut self, cx: &mut Context, mut grant: Grant) {
         grant.volume.size_bytes = grant.volume.size_bytes.max(self.grant.volume.size_bytes);
         let has_news = grant.attachments.serial != self.grant.attachments.serial;
+        if grant.volume.groups != self.grant.volume.groups {
+            leave_groups(cx, &self.grant);
+            join_groups(cx, &grant, self.start);
+            self.carrier = 0;
+        }
         self.grant = grant;
         if has_news {
             self.ask(cx, |_| true);

@@ -15,6 +15,8 @@ use crate::flow::Class;
 
 /// Prompt work yields only to a longer queue than the rest does, in whatever lane that is.
 pub const PROMPT_QUEUE: Duration = Duration::from_millis(40);
+/// A delay that all links meet excuses at most so much of each one's. Slow drives would otherwise get deep queues.
+const MOST_COMMON: Duration = Duration::from_millis(50);
 /// What a lane's links are guaranteed between them. As many lanes meet at a shard as a lane has links, so its
 /// queue is about that long at worst.
 const LINKS_GUARANTEE: f32 = 512.0;
@@ -104,8 +106,11 @@ impl Link {
             // Very many links may share one wire, so it is guaranteed under one small request.
             return Terms { allowed, least: 1.0, most: f32::MAX };
         }
+        // What all links meet is the funnel's to deal with. It goes by the quickest answers, and a link by their mean.
+        let common = (throat.funnel.lasting_delay(now) * 2).min(MOST_COMMON);
         let queue = if tier == Tier::Prompt { PROMPT_QUEUE } else { own.allowed_queue(now, false) };
-        let allowed = (own.distance() + queue).max(throat.funnel.far().unwrap_or_default());
+        let allowed =
+            (own.distance().max(common) + queue).max(throat.funnel.far().unwrap_or_default());
         let least = (LINKS_GUARANTEE / around.links as f32).max(cost_of(1) as f32);
         Terms { allowed, least: least.min(self.most_guaranteed), most: f32::MAX }
     }

@@ -11,6 +11,7 @@ mod ceiling;
 mod floods;
 mod gate;
 mod link;
+mod lone_turns;
 mod overload;
 mod path;
 mod throat;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use holdfast_block::{Block, Content, OBJECT_BLOCKS, Time, VolumeId};
 use holdfast_map::ShardId;
 use holdfast_share::{Crowd, Funnel, Line, Rank, Turn, Window, cost_of};
+use holdfast_wire::control::Backlog;
 use holdfast_wire::lateness::Losses;
 use rustc_hash::FxHashMap;
 
@@ -167,6 +169,10 @@ impl Scheduler {
         self.throats.iter_mut().for_each(|it| it.note_losses(now, losses));
     }
 
+    pub fn backlog(&self, now: Time) -> Backlog {
+        self.throats.iter().map(|it| it.backlog(now)).max().unwrap_or_default()
+    }
+
     pub fn note_light(&mut self, now: Time, volume: VolumeId) {
         self.crowd.note_light(now, volume);
     }
@@ -244,8 +250,13 @@ impl Scheduler {
         let goes_by =
             class.is_prompt() && self.throats[direction as usize].lets_prompt_work_by(now);
         let needed = [link].into_iter().chain(lane).chain((!goes_by).then_some(Place::Funnel));
+        let throat = &self.throats[direction as usize];
+        let is_free = class <= Class::Light
+            && self.called == Some((sender, (Place::Funnel, direction)))
+            && throat.lone_turns.is_free(volume, since);
         let price = match class {
-            Class::Prompt { .. } if self.throats[direction as usize].is_held(now) => 1,
+            _ if is_free => 0,
+            Class::Prompt { .. } if throat.is_held(now) => 1,
             Class::Background => PRICE * PRICE,
             _ => PRICE,
         };
@@ -254,6 +265,7 @@ impl Scheduler {
         {
             return None;
         }
+        self.throats[direction as usize].note_turn(now, volume, is_free);
         if class.is_heavy() {
             self.floods.note_heavy(now, volume, shard);
         }
@@ -318,7 +330,9 @@ impl Scheduler {
             }
         }
         if let Some((_, id)) = call {
-            self.line(id).charge(volume, price);
+            if price > 0 {
+                self.line(id).charge(volume, price);
+            }
             self.called = None;
         }
         true
@@ -329,12 +343,14 @@ impl Scheduler {
         let Some(ticket) = ticket else { return };
         let Some(turn) = ticket.link.take() else { return };
         // Slow drives need depth, and delay no pings. But not even they may queue without end.
-        let elsewhere = in_store.min(PROMPT_QUEUE * 2) + (self.stopped - ticket.stopped);
-        let took = (now - ticket.sent_at).saturating_sub(elsewhere);
+        let running = (now - ticket.sent_at).saturating_sub(self.stopped - ticket.stopped);
+        let took = running.saturating_sub(in_store.min(PROMPT_QUEUE * 2));
+        // One drive's queue is its link's affair. A funnel that it narrowed would keep the other drives idle.
+        let on_the_way = running.saturating_sub(in_store);
         let (tier, throat) = (Tier::of(ticket.class), &mut self.throats[ticket.direction as usize]);
-        ticket.rank.take().into_iter().for_each(|it| throat.note_answer(now, it, took));
+        ticket.rank.take().into_iter().for_each(|it| throat.note_answer(now, it, on_the_way));
         if tier == Tier::Awaited {
-            throat.note_carried(now, ticket.cost, took);
+            throat.note_carried(now, ticket.cost, on_the_way);
         }
         let (links, is_awaited) = (self.links.len(), self.crowd.is_present(now));
         let around = Surroundings { throats: &self.throats, links, is_awaited };
@@ -402,6 +418,9 @@ impl Scheduler {
         let sender = line.call().expect("it is contended");
         if line.is_empty() {
             self.contended.remove(&id);
+        }
+        if let (Place::Funnel, direction) = id {
+            self.throats[direction as usize].note_call(now);
         }
         self.called = Some((sender, id));
         Some(sender)

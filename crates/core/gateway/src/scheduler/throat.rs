@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_share::{Funnel, Line, Rank, Terms, cost_of};
+use holdfast_wire::control::Backlog;
 use holdfast_wire::lateness::Losses;
 
 use super::ceiling::Ceiling;
+use super::lone_turns::LoneTurns;
 use super::overload::Overload;
 use super::path::Path;
 use crate::timers::RouteUser;
@@ -18,22 +20,64 @@ use crate::timers::RouteUser;
 const COMMON_QUEUE: Duration = Duration::from_millis(25);
 /// What it lets out however late every answer is.
 const LEAST: u32 = cost_of(1);
+/// A line that has not been empty for so long is a backlog. That is told for the time between two reports.
+const STANDS_AFTER: Duration = Duration::from_millis(100);
+const TOLD_FOR: Duration = Duration::from_secs(1);
 
 pub struct Throat {
     pub funnel: Funnel,
     pub line: Line<VolumeId, RouteUser>,
+    pub lone_turns: LoneTurns,
     allowed: Duration,
     /// By the answers that nothing overtook.
     path: Path,
     overload: Overload,
     ceiling: Ceiling,
+    /// Since when every call has left others in the line.
+    line_since: Option<Time>,
+    backlog_until: Time,
 }
 
 impl Throat {
     pub fn new(round_trips: u32, size: u32) -> Self {
         let allowed = COMMON_QUEUE * round_trips;
-        let (line, path, overload, ceiling) = Default::default();
-        Self { funnel: Funnel::new(size), line, allowed, path, overload, ceiling }
+        let (line, lone_turns, path, overload, ceiling, line_since, backlog_until) =
+            Default::default();
+        Self {
+            funnel: Funnel::new(size),
+            line,
+            lone_turns,
+            allowed,
+            path,
+            overload,
+            ceiling,
+            line_since,
+            backlog_until,
+        }
+    }
+
+    /// Somebody has been called from its line.
+    pub fn note_call(&mut self, now: Time) {
+        self.line_since = self.line_since.or(Some(now)).filter(|_| !self.line.is_empty());
+        if self.line_since.is_some_and(|since| now - since >= STANDS_AFTER) {
+            self.backlog_until = now + TOLD_FOR;
+        }
+    }
+
+    /// A message of the volume has left.
+    pub fn note_turn(&mut self, now: Time, volume: VolumeId, was_free: bool) {
+        match self.line.is_empty() {
+            true => self.lone_turns.forget(),
+            false => self.lone_turns.note(now, volume, was_free),
+        }
+    }
+
+    pub fn backlog(&self, now: Time) -> Backlog {
+        match () {
+            () if now < self.backlog_until => Backlog::Standing,
+            () if self.funnel.delay(now).is_zero() => Backlog::Unknown,
+            () => Backlog::Clear,
+        }
     }
 
     /// Whether it holds the queue short, for the sake of prompt work.

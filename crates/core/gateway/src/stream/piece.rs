@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_block::{
-    BLOCK_BYTES, Block, BlockSet, ChecksumKey, Content, Extent, LayerId, Layers, Padding, Time,
-    Unmergeable,
+    BLOCK_BYTES, Block, BlockSet, ChecksumKey, Content, Extent, LayerId, Layers, ObjectKey,
+    Padding, Time, Unmergeable, VolumeId,
 };
-use holdfast_map::{CopyProof, Grant, Source};
+use holdfast_map::{CopyProof, Source, VolumeSpec};
 
 use crate::flow::{self, Class};
 use crate::parent_read::RequestKey;
@@ -52,6 +52,9 @@ pub enum Sight {
     Ahead,
     /// The same, for its request's zeros. Those from its object on wait for the answer.
     Scout,
+    /// It is a step of a [`ParentRead`]: one run of the volume's own layers, in their home. Its extent names a
+    /// higher layer only because no stream may read a sealed one.
+    Run,
 }
 
 #[derive(Clone)]
@@ -91,31 +94,29 @@ pub enum Ack {
 
 /// Where a read looks for a block that its own layer lacks. Each piece keeps the one it began with.
 pub struct Beneath {
+    /// Those that have the same home.
     pub layers: Layers,
+    /// While the volume moves: its lower layers, a run for each change of home.
+    pub runs: Vec<Layers>,
+    /// Given, even if empty, if there is anything beyond `layers`.
     pub sources: Option<Arc<[Source]>>,
 }
 
 impl Beneath {
-    /// `None` spares a volume with no history any cost.
-    pub fn new(layers: &Layers, sources: Option<Arc<[Source]>>) -> Option<Arc<Self>> {
+    /// What shows through `layer`. `None` spares a volume with no history any cost.
+    pub fn new(
+        spec: &VolumeSpec,
+        layer: LayerId,
+        sources: Option<Arc<[Source]>>,
+    ) -> Option<Arc<Self>> {
+        let (layers, runs) = spec.runs_beneath(layer);
+        let sources = sources.or_else(|| (!runs.is_empty()).then(Arc::default));
         let is_needed = sources.is_some() || !layers.is_empty();
-        is_needed.then(|| Arc::new(Self { layers: layers.clone(), sources }))
+        is_needed.then(|| Arc::new(Self { layers, runs, sources }))
     }
 
-    /// What showed through `layer` while it was being written, given what shows through now.
-    pub fn of_layer(present: &Option<Arc<Self>>, layer: LayerId) -> Option<Arc<Self>> {
-        match present {
-            Some(it) if it.layers.highest() >= Some(layer) => {
-                let lower = it.layers.iter().take_while(|&it| it < layer);
-                Self::new(&lower.collect(), it.sources.clone())
-            }
-            _ => present.clone(),
-        }
-    }
-
-    pub fn granted(grant: &Grant) -> Option<Arc<Self>> {
-        let sources = &grant.backing.sources;
-        Self::new(&grant.volume.below, (!sources.is_empty()).then(|| sources[..].into()))
+    pub fn only(layers: Layers) -> Option<Arc<Self>> {
+        Some(Arc::new(Self { layers, runs: Vec::new(), sources: None }))
     }
 }
 
@@ -191,7 +192,16 @@ impl Piece {
     /// Whether it matters which of the two goes first.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.scouts_for(other)
-            || overlap(self.extent, other.extent) && !(self.is_read() && other.is_read())
+            || overlap(self.extent, other.extent)
+                && !(self.is_read() && other.is_read())
+                && (other.sight != Sight::Run || self.extent.object.layer <= other.object().layer)
+    }
+
+    /// Its object, in the layer whose home it must go to.
+    pub fn object(&self) -> ObjectKey {
+        let run = self.beneath.as_ref().filter(|_| self.sight == Sight::Run);
+        let layer = run.and_then(|it| it.layers.highest()).unwrap_or(self.extent.object.layer);
+        ObjectKey { layer, ..self.extent.object }
     }
 
     pub fn direction(&self) -> Direction {
@@ -227,11 +237,19 @@ impl Piece {
         self.beneath.as_ref().map(|it| it.layers.clone()).unwrap_or_default()
     }
 
+    /// Asks what lies beyond its own group: the volume's other body, and a clone's parents.
+    pub fn look_beneath(&self, with_data: bool, purpose: Purpose) -> ParentRead {
+        let Beneath { runs, sources, .. } =
+            self.beneath.as_deref().expect("something lies beneath");
+        let sources = sources.clone().unwrap_or_default();
+        let mut read = ParentRead::new(self.extent, with_data, purpose, self.class, sources);
+        read.runs.extend(runs.iter().cloned());
+        read
+    }
+
     /// Asks a clone's parents for those of a patch's blocks that its own group has not `found`.
     pub fn parent_read(&self, found: &[Block]) -> ParentRead {
-        let parents = self.parents().expect("only a clone has parents").clone();
-        let mut read =
-            ParentRead::new(self.extent, true, Purpose::Piece(self.request), self.class, parents);
+        let mut read = self.look_beneath(true, Purpose::Piece(self.request));
         read.blocks.fill(Block { content: Content::Zero, ..Block::ABSENT });
         for (index, block) in self.sought().iter().zip(found) {
             read.blocks[usize::from(index - self.extent.first)].clone_from(block);
@@ -240,10 +258,9 @@ impl Piece {
     }
 
     /// Whether `blocks` is an intact answer to this read or patch.
-    pub fn accepts(&self, key: &ChecksumKey, blocks: &[Block]) -> bool {
-        let sought = self.sought();
-        let intact =
-            |(index, block): (u16, &Block)| block.is_intact(key, self.extent.object, index);
+    pub fn accepts(&self, key: &ChecksumKey, body: VolumeId, blocks: &[Block]) -> bool {
+        let (sought, object) = (self.sought(), ObjectKey { volume: body, ..self.extent.object });
+        let intact = |(index, block): (u16, &Block)| block.is_intact(key, object, index);
         blocks.len() == sought.len()
             && (!self.work.moves_data() || sought.iter().zip(blocks).all(intact))
     }

@@ -135,6 +135,18 @@ impl Requests {
         )
     }
 
+    /// Takes the answer to a probe that has read one of the volume's own runs, unless that was damaged.
+    pub fn finish_run(&mut self, cx: &mut Context, key: RequestKey, blocks: Option<&[Block]>) {
+        let Owner::ParentRead(read) = &mut self.pending[key.0].owner else {
+            unreachable!("only probes read runs")
+        };
+        match blocks {
+            Some(blocks) => read.absorb_run(blocks.to_vec()),
+            None => read.give_up(),
+        }
+        self.finish(cx, key, Ok(()));
+    }
+
     /// Returns the request whose one piece stands for both, the first of which may be several already.
     pub fn join(&mut self, earlier: &Piece, later: &Piece) -> RequestKey {
         if let Owner::Joined(parts) = &mut self.pending[earlier.request.0].owner {

@@ -257,8 +257,9 @@ impl Writes {
         let message = Write {
             epoch: channel.epoch,
             number: write.number,
-            extent: write.extent,
-            payload: write.contents.payload().cloned(),
+            extent: channel.in_body(write.extent),
+            payload: (write.contents.payload())
+                .map(|it| channel.payload(&cx.config.key, write.extent, it)),
             merge: write.merge.clone(),
             parent_relation: write.parent_relation(),
             proof: write.proof.as_deref().cloned().map(Box::new),

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::flow::{self, Class, Conditions, Kind, Treatment};
 use crate::parent_read::RequestKey;
 use crate::scheduler::Direction;
-use crate::stream::{Caller, Piece, Work};
+use crate::stream::{Caller, Piece, Sight, Work};
 use crate::timers::Sleeper;
 
 /// The cost of the writes that are taken beyond those that can be on their way. Taking one costs the
@@ -151,18 +151,22 @@ impl Volume {
         let (spec, object) = (self.spec(), (offset / OBJECT_BYTES as u64) as u32);
         let group = match spec.is_export() {
             true => self.grant.backing.sources.first()?.group_of(object),
-            false => spec.groups[spec.stripe_of(object)],
+            false => {
+                let (_, groups) = spec.writing_body();
+                groups[object as usize % groups.len()]
+            }
         };
         Some(cx.routes.reachable_primary(group)?.shard)
     }
 
     pub(super) fn enqueue(&mut self, cx: &mut Context, pieces: impl IntoIterator<Item = Piece>) {
         for piece in pieces {
-            let stream = &mut self.streams[self.grant.volume.stripe_of(piece.extent.object.index)];
+            let stream = &mut self.streams[self.grant.volume.place_of(piece.object())];
             match piece.work {
                 Work::Patch { .. } => {
                     stream.enqueue_patch(cx, &mut self.outstanding.requests, piece)
                 }
+                _ if piece.sight == Sight::Run => stream.enqueue_run(cx, piece),
                 _ => stream.enqueue(cx, piece),
             }
         }

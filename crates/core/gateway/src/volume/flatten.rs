@@ -47,9 +47,12 @@ impl Volume {
         }
     }
 
-    /// Its group's latest receipt, unless those copies have since been dropped.
+    /// Its group's latest receipt, unless those copies have since been dropped, or its key retired.
     fn receipt(&self, stream: &Stream) -> Option<CopyReceipt> {
-        stream.copied.filter(|it| it.since == self.grant.backing.copies_since)
+        let backing = &self.grant.backing;
+        stream
+            .copied
+            .filter(|it| (it.since, it.edition) == (backing.copies_since, backing.key_edition))
     }
 
     /// The first object that each group has yet to give a receipt for.

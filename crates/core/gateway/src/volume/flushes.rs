@@ -6,6 +6,7 @@
 //! A flush that merely repeats the last one needs word from after that one's answer.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use holdfast_block::Time;
 use holdfast_wire::stream::FRESH_FOR;
@@ -122,6 +123,16 @@ impl Flushes {
         if let Some(stripe) = self.asked_idly.filter(|&it| Some(it) != asked) {
             streams[stripe].seek_word_idly(cx, need);
         }
+    }
+
+    /// Only the streams at these positions go on. The others' writes were all carried, and so are durable elsewhere.
+    pub fn keep(&mut self, kept: Range<usize>) {
+        let moved = |stripe: usize| kept.contains(&stripe).then(|| stripe - kept.start);
+        for flush in &mut self.queue {
+            flush.stripes = flush.stripes.iter().filter_map(|&it| moved(it)).collect();
+        }
+        (self.last_stripe, self.asked_idly) =
+            (moved(self.last_stripe).unwrap_or(0), self.asked_idly.and_then(moved));
     }
 
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {

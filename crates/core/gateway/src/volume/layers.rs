@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use holdfast_block::{Extent, ObjectKey};
+use holdfast_block::{Extent, LayerId, Layers, ObjectKey};
 use holdfast_map::{Baseline, Grant, Source};
 
 use super::Volume;
@@ -15,9 +15,26 @@ use crate::parent_read::{Obstacle, ParentRead, Purpose};
 use crate::stream::{Beneath, Piece, Work};
 use crate::{Error, Origin};
 
+pub fn sources_of(grant: &Grant) -> Option<Arc<[Source]>> {
+    Some(&grant.backing.sources[..]).filter(|it| !it.is_empty()).map(Arc::from)
+}
+
+/// Whether they are the same snapshots, and some volume of theirs has moved.
+fn have_moved(old: &[Source], new: &[Source]) -> bool {
+    old.len() == new.len() && old.iter().zip(new).any(|(old, new)| old.volume < new.volume)
+}
+
 impl Volume {
     pub(super) fn sources(&self) -> Option<Arc<[Source]>> {
-        self.beneath.as_ref()?.sources.clone()
+        self.sources.clone()
+    }
+
+    /// What showed through `layer` while it was being written.
+    pub(super) fn beneath(&self, layer: LayerId) -> Option<Arc<Beneath>> {
+        match layer == self.spec().layer {
+            true => self.beneath.clone(),
+            false => Beneath::new(self.spec(), layer, self.sources()),
+        }
     }
 
     /// What a read that is under way in a clone may yet fall through to.
@@ -41,37 +58,47 @@ impl Volume {
         if grant.volume.layer > old.layer && !self.outstanding.requests.is_empty() {
             cx.rare.count(Rare::LayerLeftUnderLoad);
         }
-        if grant.backing.copies_since != self.grant.backing.copies_since {
+        let copying = |it: &Grant| (it.backing.copies_since, it.backing.key_edition);
+        if copying(&grant) != copying(&self.grant) {
             self.copied = None;
         }
         let scope = |it: &Grant| {
             (it.volume.size_bytes, it.volume.layer, it.backing.flatten, it.backing.copies_since)
         };
-        if scope(&grant) != scope(&self.grant) {
-            self.streams.iter_mut().for_each(|stream| stream.show_new_permit(cx));
+        let have_parents_moved = have_moved(&self.grant.backing.sources, &grant.backing.sources);
+        if scope(&grant) != scope(&self.grant) || have_parents_moved {
+            // A body that it has left has no permit.
+            let is_kept = |body| grant.volume.all_bodies().any(|it| it.0 == body);
+            let kept = self.streams.iter_mut().filter(|it| is_kept(it.address().0));
+            kept.for_each(|stream| stream.show_new_permit(cx));
         }
-        // A clone's sources can only end.
-        let parents = self.sources().filter(|_| !grant.volume.is_export());
-        self.beneath = match parents {
+        // A clone's sources can only move, or end.
+        let parents = self.sources().filter(|_| !grant.volume.is_export() && !have_parents_moved);
+        self.sources = match parents {
             Some(parents) if grant.backing.sources.is_empty() => {
                 self.former_parents = Some(Arc::downgrade(&parents));
-                Beneath::granted(&grant)
+                None
             }
-            Some(parents) => Beneath::new(&grant.volume.below, Some(parents)),
-            None => Beneath::granted(&grant),
+            parents => parents.or_else(|| sources_of(&grant)),
         };
+        self.beneath = Beneath::new(&grant.volume, grant.volume.layer, self.sources());
         if grant.volume.limits != old.limits {
             self.forgive(cx);
         }
-        self.grant = grant;
+        let old = std::mem::replace(&mut self.grant, grant);
+        self.follow_bodies(cx, &old.volume);
         self.resume(cx);
     }
 
     /// Tries again whatever was set aside. Called with each grant, and about once a second.
     pub fn resume(&mut self, cx: &mut Context) {
         for parent_read in std::mem::take(&mut self.outdated) {
-            let ParentRead { extent, with_data, purpose, class, .. } = parent_read;
-            self.read_parent(cx, extent, with_data, purpose, class);
+            if self.spec().is_export() {
+                let ParentRead { extent, with_data, purpose, class, .. } = parent_read;
+                self.read_parent(cx, extent, with_data, purpose, class);
+            } else if let Some(parent_read) = self.follow_parents(cx, parent_read) {
+                self.prove_attachment(cx, parent_read, 0);
+            }
         }
         self.resume_flattening(cx);
         self.note_progress(cx);
@@ -86,6 +113,9 @@ impl Volume {
     /// Notices what a manager is waiting to hear of.
     pub(super) fn note_progress(&mut self, cx: &mut Context) {
         self.review_meeting(cx);
+        if self.awaits_fences {
+            self.review_fences(cx);
+        }
         let layer = self.spec().layer;
         if self.vacated_below < layer
             && self.failure.is_none()
@@ -139,7 +169,7 @@ impl Volume {
                 let (spec, index) = (self.spec(), parent_read.extent.object.index);
                 parent_read.detour = Some(match &parent_read.sources[0] {
                     own if spec.is_export() => (own.volume, own.group_of(index), challenge),
-                    _ => (spec.id, spec.groups[spec.stripe_of(index)], challenge),
+                    _ => (spec.body_id(), spec.groups[spec.stripe_of(index)], challenge),
                 });
                 return cx.parent_reads.push_back(parent_read);
             }
@@ -149,8 +179,11 @@ impl Volume {
             }
             // The clone's stream is about to be told the same, and that ends the attachment.
             Some(Obstacle::Fenced) => return self.prove_attachment(cx, parent_read, 0),
-            // Only a clone that has been taken from this gateway can have lost a parent.
-            Some(Obstacle::Gone) => parent_read.give_up(),
+            // Either it has moved, or the clone has been taken from this gateway. The next try shows which.
+            Some(Obstacle::Gone) => {
+                let waiting = self.follow_parents(cx, parent_read);
+                return self.outdated.extend(waiting);
+            }
             None => {}
         }
         let empty_after = parent_read.empty_after();
@@ -161,7 +194,7 @@ impl Volume {
                 self.outstanding.requests.finish_read(cx, request, extent, &blocks, empty_after);
             }
             Purpose::Piece(request) => {
-                let stripe = self.spec().stripe_of(extent.object.index);
+                let stripe = self.spec().place_of(extent.object);
                 self.with_stream(cx, stripe, |stream, cx, outstanding| {
                     stream.hear_parents(cx, outstanding, (request, extent), (&blocks, empty_after));
                 });
@@ -169,6 +202,26 @@ impl Volume {
             Purpose::Flatten => self.underlay(cx, extent, &blocks, attestations),
         }
         self.note_progress(cx);
+    }
+
+    /// For a clone's read that has found a body gone. It is returned if the grant knows of no other place.
+    fn follow_parents(&mut self, cx: &mut Context, mut read: ParentRead) -> Option<ParentRead> {
+        let has_clone_moved = read.detour.is_some_and(|it| it.0 != self.spec().body_id());
+        match self.sources() {
+            Some(sources) if has_clone_moved || have_moved(&read.sources, &sources) => {
+                cx.rare.count(Rare::ParentMoved);
+                read.follow(sources);
+            }
+            Some(_) => return Some(read),
+            None if matches!(read.purpose, Purpose::Flatten) => read.give_up(),
+            // It has been flattened meanwhile.
+            None => {
+                read.follow(Arc::default());
+                read.runs = [Layers::up_to(LayerId(0))].into();
+            }
+        }
+        cx.parent_reads.push_back(read);
+        None
     }
 
     /// A clone's snapshot can be deleted only after this gateway has let go of it or been fenced
@@ -184,7 +237,7 @@ impl Volume {
             Piece::new(self.outstanding.requests.begin_probe(parent_read), extent, work, &None);
         self.outstanding.requests.add_piece(probe.request, 0);
         // At the front, since what is queued may be waiting for this very parent read.
-        let stripe = self.spec().stripe_of(object.index);
+        let stripe = self.spec().place_of(object);
         self.streams[stripe].enqueue_first(cx, probe);
     }
 

@@ -28,9 +28,9 @@ impl Volume {
         if !is_stalled {
             return tracing::info!(volume, "its guests are no longer waiting");
         }
-        let streams = self.spec().groups.iter().zip(self.streams.iter());
-        let silent = streams.filter(|(_, it)| !it.is_open() || it.troubled_since().is_some());
-        let silent_groups: Vec<_> = silent.map(|(group, _)| group.0).collect();
+        let silent =
+            self.streams.iter().filter(|it| !it.is_open() || it.troubled_since().is_some());
+        let silent_groups: Vec<_> = silent.map(|it| it.address().1.0).collect();
         tracing::warn!(
             volume,
             requests,

@@ -1,18 +1,19 @@
-//! A volume's streams, one for each of its groups, and what a flush needs to know of them all.
+//! A volume's streams, one for each group of each of its bodies, and what a flush needs to know of them all.
 //!
 //! Most have done nothing since the last flush, and have left the cache. So a flush reads a short
 //! summary of each that is **quiet**: it is open, has nothing under way, and has taken no write.
 //!
 //! Invariant: a summary is dropped before its stream can change, since no other way leads to one.
 
-use std::ops::{Deref, Index, IndexMut};
+use std::ops::{Deref, Index, IndexMut, Range};
 
-use holdfast_block::Time;
+use holdfast_block::{Time, VolumeId};
 use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::shared_word::Place;
 use crate::stream::{Need, Quiet, Stream, just_before};
+use crate::timers::StreamKey;
 
 #[derive(Default)]
 pub struct Stripes {
@@ -20,6 +21,11 @@ pub struct Stripes {
     summaries: Vec<Option<Quiet>>,
     /// All vouch for a flush that has come by then, whatever has happened to them since.
     vouched_until: Option<Time>,
+    is_hurried: bool,
+    /// The first so many are to homes. The others wait for the volume to turn, and nothing depends on them.
+    in_use: usize,
+    /// So many have been taken from the front. The others keep their keys.
+    first_key: usize,
 }
 
 impl Stripes {
@@ -33,13 +39,47 @@ impl Stripes {
         self.streams.iter_mut()
     }
 
+    /// A flush needs them all.
+    pub fn hurry(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.is_hurried, true) {
+            self.iter_mut().for_each(|stream| stream.hurry(cx));
+        }
+    }
+
     pub fn end(self, cx: &mut Context) {
-        self.streams.into_iter().for_each(|stream| stream.end(cx));
+        self.streams.into_iter().for_each(|stream| drop(stream.end(cx)));
+    }
+
+    pub fn all(&self) -> &[Stream] {
+        &self.streams
+    }
+
+    pub fn position_of(&self, key: StreamKey) -> Option<usize> {
+        key.stripe.checked_sub(self.first_key)
+    }
+
+    /// Makes a stream for the next position.
+    pub fn push(&mut self, volume: VolumeId, new: impl FnOnce(StreamKey) -> Stream) {
+        self.streams.push(new(StreamKey { volume, stripe: self.first_key + self.streams.len() }));
+        self.summaries.push(None);
+    }
+
+    /// Returns all but those at these positions.
+    pub fn keep(&mut self, kept: Range<usize>) -> Vec<Stream> {
+        let mut others = self.streams.split_off(kept.end);
+        others.extend(self.streams.drain(..kept.start));
+        (self.summaries, self.in_use) = (vec![None; kept.len()], 0);
+        self.first_key += kept.start;
+        others
+    }
+
+    pub fn use_first(&mut self, count: usize) {
+        (self.in_use, self.vouched_until) = (count, None);
     }
 
     /// Those in which a guest has been told of a write since this was last called.
     pub fn take_written(&mut self) -> SmallVec<[usize; 4]> {
-        let stirred = (0..self.streams.len()).filter(|&it| self.summaries[it].is_none());
+        let stirred = (0..self.in_use).filter(|&it| self.summaries[it].is_none());
         stirred.filter(|&it| self.streams[it].take_written()).collect()
     }
 
@@ -56,7 +96,7 @@ impl Stripes {
             self.place(stripe).is_some_and(|place| cx.word.since(place, need.as_of).is_some())
         };
         (!need.is_relayed && (0..self.len()).rev().any(can_borrow))
-            || self.streams.iter().zip(&self.summaries).any(has_its_own)
+            || self.iter().zip(&self.summaries).any(has_its_own)
     }
 
     /// The one to ask when any will do: one whose word is on its way, or else the last that is in no
@@ -77,7 +117,7 @@ impl Stripes {
             return true;
         }
         let mut until = just_before(cx.now + cx.config.timing.doubt);
-        for (stream, summary) in self.streams.iter().zip(&mut self.summaries) {
+        for (stream, summary) in self.streams[..self.in_use].iter().zip(&mut self.summaries) {
             let known = summary.map(|it| it.vouches_until).filter(|&it| asked_at <= it);
             let own = known.or_else(|| {
                 *summary = stream.quiet(cx);
@@ -91,18 +131,12 @@ impl Stripes {
     }
 }
 
-impl FromIterator<Stream> for Stripes {
-    fn from_iter<I: IntoIterator<Item = Stream>>(streams: I) -> Self {
-        let streams = Vec::from_iter(streams);
-        Self { summaries: vec![None; streams.len()], streams, vouched_until: None }
-    }
-}
-
+/// To those that are in use.
 impl Deref for Stripes {
     type Target = [Stream];
 
     fn deref(&self) -> &[Stream] {
-        &self.streams
+        &self.streams[..self.in_use]
     }
 }
 

@@ -34,7 +34,10 @@ impl Volume {
         let end = offset + u64::from(length);
         let beyond = (range.end / OBJECT) as u32..end.div_ceil(OBJECT) as u32;
         let sources = self.sources().unwrap_or_default();
-        let groups = sources.iter().map(|it| it.groups.len()).fold(self.streams.len(), usize::max);
+        let groups = sources
+            .iter()
+            .map(|it| it.groups.len())
+            .fold(self.spec().writing_body().1.len(), usize::max);
         // A visitor expects just that range.
         let goes_on = end > range.end
             && caller.client().is_some()
@@ -49,7 +52,7 @@ impl Volume {
 
     /// Sends a scout ahead of each group's share of a long run of zeros. They must all be in one layer.
     pub(super) fn enqueue_zeros(&mut self, cx: &mut Context, pieces: Pieces) {
-        let groups = self.streams.len();
+        let groups = self.spec().writing_body().1.len();
         let object = |at: usize| pieces[at].extent.object.index;
         if pieces.len() < groups * ZEROS_FOR_A_SCOUT
             || self.has_data_on_its_way(object(0)..object(pieces.len() - 1) + 1)
@@ -66,7 +69,7 @@ impl Volume {
         let scouts: Vec<_> =
             pieces.iter().filter(|it| it.is_zeros()).take(groups).map(scout).collect();
         for piece in scouts.into_iter().chain(pieces) {
-            self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].push(cx, piece);
+            self.streams[self.grant.volume.place_of(piece.extent.object)].push(cx, piece);
         }
         self.streams.iter_mut().for_each(|stream| stream.dispatch(cx));
     }

@@ -139,6 +139,13 @@ impl UnfinishedWrites {
             .for_each(|it| it.is_awaited |= it.may_have_begun && it.is_orphan());
     }
 
+    /// A move waits for these, and the body that it leaves may never have room again.
+    pub fn await_below(&mut self, layer: LayerId) {
+        self.staged
+            .values_mut()
+            .for_each(|it| it.is_awaited |= it.may_have_begun && *it.layer < layer);
+    }
+
     /// Whether something waits for a write there that must become whole.
     pub fn is_owed_in(&self, bytes: &Range<u64>) -> bool {
         self.overlapping(bytes).any(|it| it.is_awaited && !it.is_given_up)

@@ -1,6 +1,7 @@
 //! A lane against scripted primaries, which do only what a test tells them to.
 
 mod attachment;
+mod bodies;
 mod failover;
 mod flushing;
 mod hosts;

@@ -238,6 +238,20 @@ fn jitter_is_not_taken_for_a_queue() {
     assert!(wait < least * 3 / 2 && share > 0.2, "{wait:?} {share}");
 }
 
+#[test]
+fn machines_that_have_become_late_still_carry_a_busy_volume() {
+    let late = Physics { round_trip: micros(10_000), jitter: micros(17_000), ..QUICK };
+    let [least, wait] = [Town::lawless(QUICK), Town::new(1, QUICK)].map(|mut town| {
+        add_skewed(&mut town, 16, 300.0);
+        town.run(1000);
+        town.physics = late;
+        add_skewed(&mut town, 133, 3000.0);
+        town.run(3000);
+        p99(&town.run(2000))
+    });
+    assert!(wait < least * 5 / 4, "{wait:?}, and {least:?} with no scheduler");
+}
+
 /// The busiest of a host's databases: its log, its pages' reads, its small writes and its checkpoints.
 fn add_busy_database(town: &mut Town) {
     town.add(1, 0..1, Job { op: Op::GroupCommit, blocks: 5, depth: 1, ..commits(3400) });

@@ -37,6 +37,8 @@ pub struct Primary {
     pub last_was_heavy: bool,
     /// The next this many answers to reads are damaged.
     pub garble: u32,
+    /// Of the key with which it signs receipts for copies.
+    pub key_edition: u32,
     pub durable: BTreeMap<u64, Content>,
     /// The same for any layer but 0, and for other volumes.
     pub layered: BTreeMap<(VolumeId, LayerId, u64), Content>,
@@ -111,6 +113,7 @@ impl Primary {
             crowded: false,
             last_was_heavy: false,
             garble: 0,
+            key_edition: 0,
             durable: BTreeMap::new(),
             layered: BTreeMap::new(),
             holds_back: false,
@@ -322,14 +325,15 @@ impl Primary {
         for write in self.volatile.drain(..count.min(self.volatile.len())) {
             match write.extent.object.layer {
                 LayerId(0) => self.durable.extend(blocks_of(&write)),
-                layer => {
-                    self.layered.extend(blocks_of(&write).map(|(at, it)| ((VOLUME, layer, at), it)))
-                }
+                layer => self.layered.extend(
+                    blocks_of(&write).map(|(at, it)| ((write.extent.object.volume, layer, at), it)),
+                ),
             }
             // The tests' parents have one run of data in an object at most.
             if write.proof.is_some() && write.number > 0 {
                 let up_to = write.extent.object.volume_block(0) + 2 * FAR;
-                let reply = Reply::Copied(CopyReceipt { up_to, ..CopyReceipt::default() });
+                let edition = self.key_edition.into();
+                let reply = Reply::Copied(CopyReceipt { up_to, edition, ..CopyReceipt::default() });
                 self.outbox.extend(self.stream.map(|stream| ToLane { stream, reply }));
             }
             self.progress.durable = self.progress.durable.max(write.number);

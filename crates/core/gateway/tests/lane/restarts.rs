@@ -149,15 +149,31 @@ fn damaged_memory_fails_the_volume_and_is_kept_for_inspection() {
     }
 }
 
-/// An opening costs about 40 µs, and a real volume has up to 16. So the last guest waits for seconds.
-#[test]
-#[should_panic(expected = "went before the guest's first write")]
-fn known_bug_a_reload_opens_every_stream_before_it_serves_anyone() {
-    let mut rig = Rig::new();
+fn restart_among_2000_neighbours(rig: &mut Rig) {
     for number in 100..2100 {
         rig.add_neighbour(number);
     }
     rig.messages = 0;
     rig.restart();
+}
+
+/// An opening costs about 40 µs, and a real volume has up to 16.
+#[test]
+fn a_guest_does_not_wait_for_the_streams_of_idle_volumes() {
+    let mut rig = Rig::new();
+    restart_among_2000_neighbours(&mut rig);
+    assert_eq!([0, FAR].map(|block| rig.ask(write(block, 1))), [DONE, DONE]);
     assert!(rig.messages < 1000, "{} messages went before the guest's first write", rig.messages);
+    rig.pass(250);
+    assert!(rig.messages > 4000, "the idle volumes' predecessor is never fenced out");
+}
+
+#[test]
+fn nor_do_retained_writes() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(FAR, 1)), DONE);
+    restart_among_2000_neighbours(&mut rig);
+    assert!(!rig.lane.is_drained());
+    rig.save();
+    assert!(rig.lane.is_drained());
 }

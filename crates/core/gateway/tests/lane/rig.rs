@@ -145,6 +145,7 @@ impl Rig {
             limits: RateLimits::default(),
             serial: None.into(),
             reconnected_at_bytes: 0.into(),
+            bodies: Default::default(),
         };
         Self {
             proof_age: Duration::ZERO,

@@ -76,6 +76,9 @@ pub enum NewJob {
     },
     /// A clone that is detached is attached to this gateway meanwhile.
     Flatten { gateway: Option<String> },
+    /// To this pool, or to one of this tier, while its guest goes on. In its own pool it moves only if that gives
+    /// it more groups.
+    Move { pool: Option<String>, tier: Option<String> },
 }
 
 impl NewJob {
@@ -83,10 +86,10 @@ impl NewJob {
         matches!(self, Self::Delete { force: true, .. } | Self::Rollback { force: true, .. })
     }
 
-    /// The step that it is all for.
-    pub(crate) fn main_step(&self, volume: &str) -> Request {
+    /// The step that it is all for. A move is no request by itself.
+    pub(crate) fn main_step(&self, volume: &str) -> Option<Request> {
         let name = volume.to_owned();
-        match self.clone() {
+        Some(match self.clone() {
             Self::Delete { id, with_snapshots, purge: true, .. } => {
                 Request::Delete { name, id: Some(id), with_snapshots }
             }
@@ -99,7 +102,8 @@ impl NewJob {
                 Request::Rollback { snapshot, id: Some(id), token: Some(token), purge }
             }
             Self::Flatten { .. } => Request::Flatten { name },
-        }
+            Self::Move { .. } => return None,
+        })
     }
 }
 
@@ -107,7 +111,7 @@ impl NewJob {
 pub struct JobInfo {
     /// It begins with the kind, as in `flatten:v12-0badcafe`.
     pub id: String,
-    /// One of delete, drain, erase, flatten, import, merge, remove, rename, rollback, scrub and snapshot.
+    /// One of delete, drain, erase, flatten, import, merge, move, remove, rename, rollback, scrub and snapshot.
     pub kind: String,
     /// Such as `db` or `server s4`.
     pub subject: String,
@@ -117,6 +121,19 @@ pub struct JobInfo {
     pub state: JobState,
     /// While it is running.
     pub waiting_for: Option<String>,
+    /// While a move is copying.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copied: Option<Copied>,
+    /// If the managers have cancelled it by themselves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancelled_because: Option<String>,
+}
+
+/// The total grows with what the guest writes meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Copied {
+    pub bytes: u64,
+    pub total_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

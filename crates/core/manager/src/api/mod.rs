@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::decide::names::{import_name, is_of_an_import, serial_for};
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
 pub use attachments::{Attach, AttachmentInfo, AttachmentState, GatewayInfo, Use, VisitorInfo};
-pub use jobs::{JobInfo, JobListing, JobRequest, JobState, NewJob};
+pub use jobs::{Copied, JobInfo, JobListing, JobRequest, JobState, NewJob};
 pub use limits::NewLimits;
 pub use limps::{LimpAction, LimpKind, LimpStatus};
 pub use losses::{AcceptLoss, Affected, TrustSurvivors};
@@ -510,6 +510,9 @@ pub struct VolumeInfo {
     /// It was attached only for that, and will be detached afterwards unless an attach is asked for.
     #[serde(default)]
     pub attached_to_flatten: bool,
+    /// The pool, while it is being moved. `pool` and `groups` change as that ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moving_to: Option<String>,
     /// Space is still to come back from a deleted snapshot or a rollback.
     pub merging: bool,
 }

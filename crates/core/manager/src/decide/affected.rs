@@ -9,11 +9,11 @@ use holdfast_block::{GroupId, VolumeId};
 
 use super::{Step, layers, lookup};
 use crate::api::{Affected, Error};
-use crate::mirror::{Mirror, VolumeRecord};
+use crate::mirror::{Mirror, VolumeRecord, stripes_of};
 
 /// All that stalls with these groups, and would lose data with them.
 pub fn by_groups(map: &Mirror, groups: &BTreeSet<GroupId>) -> Affected {
-    named(map, |volume| stripes(volume).any(|(_, group)| groups.contains(&group)))
+    named(map, |volume| stripes(map, volume).any(|(_, group)| groups.contains(&group)))
 }
 
 /// All that has lost data to an accepted loss, unless an operator has since dismissed that.
@@ -26,7 +26,7 @@ pub fn by_accepted_losses(map: &Mirror) -> Affected {
 
 /// The groups whose loss the volume has suffered, each with the config of its latest loss.
 pub fn losses(map: &Mirror, volume: &VolumeRecord) -> BTreeSet<(GroupId, u32)> {
-    let suffered = stripes(volume).filter_map(|(owner, id)| {
+    let suffered = stripes(map, volume).filter_map(|(owner, id)| {
         let group = map.groups.get(&id)?;
         group.loss_of(owner).map(|_| (id, group.history_from))
     });
@@ -43,12 +43,14 @@ pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>
     Ok(layers::change(map, volume, next))
 }
 
-/// Each group that the volume reads from, with the volume whose blocks it reads there.
-pub fn stripes(volume: &VolumeRecord) -> impl Iterator<Item = (VolumeId, GroupId)> {
-    let parents = &volume.history.parents[..];
-    let parents = parents.iter().map(|parent| (parent.volume, &parent.groups));
-    let owners = parents.chain([(volume.spec.id, &volume.spec.groups)]);
-    owners.flat_map(|(owner, groups)| groups.iter().map(move |&group| (owner, group)))
+/// Each group that the volume reads from, with the body whose blocks it reads there.
+pub fn stripes(
+    map: &Mirror,
+    volume: &VolumeRecord,
+) -> impl Iterator<Item = (VolumeId, GroupId)> + use<> {
+    let parents = map.parents_of(volume);
+    let bodies = parents.iter().map(|it| (it.volume, &it.groups[..])).chain(volume.spec.homes());
+    Vec::from_iter(stripes_of(bodies).map(|(group, body)| (body, group))).into_iter()
 }
 
 fn named(map: &Mirror, is_affected: impl Fn(&VolumeRecord) -> bool) -> Affected {

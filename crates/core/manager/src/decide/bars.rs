@@ -11,7 +11,9 @@ use holdfast_block::VolumeId;
 
 use super::job_ids::{Aim, JobId};
 use super::{late_calls, lookup};
-use crate::api::{Attach, Error, JobRequest, ProjectRequest, Request, SnapshotName, TrashRequest};
+use crate::api::{
+    Attach, Error, JobRequest, NewJob, ProjectRequest, Request, SnapshotName, TrashRequest,
+};
 use crate::etcd::Revision;
 use crate::mirror::{Edit, Key, Mirror, ProjectRecord, Record, shuffle};
 
@@ -28,6 +30,7 @@ pub enum Bar {
     Settings(VolumeId),
     Limits(VolumeId),
     Flattening(VolumeId),
+    Move(VolumeId),
     Project(u64),
     Drains,
     Maintenance,
@@ -40,6 +43,7 @@ impl Bar {
         Some(match request {
             Request::Job(JobRequest::Cancel { id }) => match JobId::parse(id)? {
                 JobId::Volume(id, Aim::Flatten) => Self::Flattening(id),
+                JobId::Volume(id, Aim::Move(_)) => Self::Move(id),
                 JobId::Volume(id, _) => Self::Disposal(id),
                 JobId::Drain(_) | JobId::Remove(_) => Self::Drains,
                 JobId::Scrub(_) => return None,
@@ -57,9 +61,10 @@ impl Bar {
     fn stopping(map: &Mirror, request: &Request) -> Option<Self> {
         let id = |name| map.volume_named(name).map(|it| it.spec.id);
         Some(match request {
-            Request::Job(JobRequest::Begin { volume, job }) => {
-                return Self::stopping(map, &job.main_step(volume));
-            }
+            Request::Job(JobRequest::Begin { volume, job }) => match job.main_step(volume) {
+                Some(step) => return Self::stopping(map, &step),
+                None => Self::Move(id(volume)?),
+            },
             Request::Delete { name, .. }
             | Request::MoveToTrash { name, .. }
             | Request::Rename { name, .. }
@@ -92,6 +97,9 @@ impl Bar {
         Some(match request {
             Request::Set { name, .. } => Self::Settings(id(name)?),
             Request::Limit { name, .. } => Self::Limits(id(name)?),
+            Request::Job(JobRequest::Begin { volume, job: NewJob::Move { .. } }) => {
+                Self::Move(id(volume)?)
+            }
             Request::Project(ProjectRequest::Set { name, .. }) => {
                 Self::Project(ProjectRecord::slot(name))
             }
@@ -118,6 +126,7 @@ impl Bar {
             Self::Maintenance => (6, 0),
             Self::Balancer => (7, 0),
             Self::Snapshot(id) => (8, id),
+            Self::Move(id) => (9, id.0),
         };
         shuffle(subject, 0).wrapping_add(kind) % SLOTS
     }

@@ -20,12 +20,16 @@ const MOST_LAYERS: usize = 4000;
 const MOST_DEPOSED: usize = 256;
 
 pub fn check_name(name: &str, what: &str) -> Result<(), Error> {
-    let sound = name.len() <= LONGEST_NAME
+    check_name_within(name, what, LONGEST_NAME)
+}
+
+pub fn check_name_within(name: &str, what: &str, longest: usize) -> Result<(), Error> {
+    let sound = name.len() <= longest
         && name.starts_with(|first: char| first.is_ascii_alphanumeric())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
     sound.then_some(()).ok_or_else(|| {
         ErrorKind::Invalid.because(format!(
-            "{name:?} cannot name a {what}; use up to {LONGEST_NAME} letters, digits, `-`, `_` \
+            "{name:?} cannot name a {what}; use up to {longest} letters, digits, `-`, `_` \
              and `.`, beginning with a letter or digit"
         ))
     })

@@ -8,7 +8,7 @@ use holdfast_map::PermitKey;
 use holdfast_wire::control::Parents;
 
 use super::tokens::Token;
-use super::{Step, affected, checks, layers, lookup, projects, snapshots, volumes};
+use super::{Step, affected, checks, layers, lookup, moves, projects, snapshots, volumes};
 use crate::Config;
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
 use crate::etcd::Revision;
@@ -103,6 +103,9 @@ pub fn flattening(
     volume: &VolumeRecord,
     layer: &mut Option<u64>,
 ) -> Result<VolumeRecord, Error> {
+    if !volume.history.parents.is_empty() {
+        moves::check_is_still(volume)?;
+    }
     let mut next = volume.clone();
     next.history.flattening = !next.history.parents.is_empty();
     if matches!(next.history.leftovers, Leftovers::Kept | Leftovers::Checking) {
@@ -132,6 +135,7 @@ pub fn cancel_flattening<'a>(
         next.history.end_permits_of_this_shape();
     }
     if volume.history.may_copy() || volume.history.leftovers == Leftovers::Kept {
+        moves::check_is_still(volume)?;
         next.history.leftovers = match has_sound_parents(view, volume) {
             true => Leftovers::Checking,
             false => Leftovers::Kept,
@@ -149,7 +153,7 @@ pub fn has_sound_parents(view: View, volume: &VolumeRecord) -> bool {
         })
     };
     affected::losses(view.map, volume).is_empty()
-        && volume.history.parents.iter().flat_map(|it| &it.groups).all(is_sound)
+        && view.map.parents_of(volume).iter().flat_map(|it| &it.groups).all(is_sound)
 }
 
 /// Whether a gateway's word takes the flattening a step further.
@@ -166,7 +170,7 @@ pub fn is_news(volume: &VolumeRecord, parents: Parents) -> bool {
 /// any block out, the clone's snapshots would change.
 pub fn is_proven(key: &PermitKey, volume: &VolumeRecord, parents: Parents) -> bool {
     let Parents::Copied(receipts) = parents else { return true };
-    let clone = (volume.spec.id, volume.history.copies_since);
+    let clone = (volume.spec.body_id(), volume.history.copies_since);
     receipts == key.all_copied(clone, &volume.spec.groups, &volume.history.parents)
 }
 

@@ -90,6 +90,7 @@ pub fn admit(project_id: &str, request: &mut Request) -> Result<(), Error> {
         request,
         Request::Create(NewVolume { pool: Some(_), .. })
             | Request::Clone { clone: NewClone { pool: Some(_), .. }, .. }
+            | Request::Job(JobRequest::Begin { job: NewJob::Move { pool: Some(_), .. }, .. })
     ) {
         let why = "a project's credential may not name a pool; name a tier instead";
         return Err(ErrorKind::Forbidden.because(why));

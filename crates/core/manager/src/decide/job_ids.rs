@@ -22,6 +22,8 @@ pub enum Aim {
     /// With the stamp that it leaves.
     Rollback(u64),
     Flatten,
+    /// With the id of the body that it is to.
+    Move(VolumeId),
     /// With its top layer.
     Snapshot(LayerId),
     Merge,
@@ -58,6 +60,7 @@ impl JobId {
             Self::Volume(_, Aim::Rollback(_)) => "rollback",
             Self::Volume(_, Aim::Flatten) => "flatten",
             Self::Volume(_, Aim::Snapshot(_)) => "snapshot",
+            Self::Volume(_, Aim::Move(_)) => "move",
             Self::Volume(_, Aim::Merge) => "merge",
             Self::Volume(_, Aim::Import) => "import",
             Self::Volume(_, Aim::Erase) => "erase",
@@ -84,6 +87,7 @@ impl JobId {
             ("rollback", Some(stamp)) => Aim::Rollback(u64::from_str_radix(stamp, 16).ok()?),
             ("flatten", None) => Aim::Flatten,
             ("snapshot", Some(top)) => Aim::Snapshot(LayerId(top.parse().ok()?)),
+            ("move", Some(body)) => Aim::Move(body.parse().ok()?),
             ("merge", None) => Aim::Merge,
             ("import", None) => Aim::Import,
             ("erase", None) => Aim::Erase,
@@ -105,6 +109,7 @@ impl fmt::Display for JobId {
             Self::Volume(id, Aim::Rename(to)) => write!(f, "{id}:{to}"),
             Self::Volume(id, Aim::Rollback(stamp)) => write!(f, "{id}:{stamp:x}"),
             Self::Volume(id, Aim::Snapshot(top)) => write!(f, "{id}:{}", top.0),
+            Self::Volume(id, Aim::Move(body)) => write!(f, "{id}:{body}"),
             Self::Volume(id, _) => write!(f, "{id}"),
         }
     }

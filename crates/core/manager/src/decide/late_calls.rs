@@ -5,14 +5,18 @@
 //! map that its caller saw before the first try.
 //!
 //! Invariant: such a call changes nothing if what it depends on has changed since that revision. A
-//! repeat that finds the map as it wants it has nothing to change, and so still succeeds.
+//! repeat that finds the map as it wants it has nothing to change, and so still succeeds. A call that names
+//! no revision relies on its token, and so changes nothing once tokens like it may have been forgotten.
 
 use holdfast_block::LayerId;
 use holdfast_map::{GatewayId, PoolId};
 
 use super::job_ids::{Aim, JobId};
-use super::{affected, lookup, slots};
-use crate::api::{Error, ErrorKind, JobRequest, NewJob, ProjectRequest, Request, SnapshotName};
+use super::{affected, lookup, slots, snapshots};
+use crate::api::{
+    Error, ErrorKind, JobRequest, NewClone, NewJob, NewVolume, ProjectRequest, Request,
+    SnapshotName,
+};
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Aspect, Edit, Key, Mirror, ProjectRecord, Topic};
@@ -23,6 +27,31 @@ pub fn check(view: View, request: &Request, edit: &Edit, seen: Revision) -> Resu
         return Ok(());
     }
     Err(outdated())
+}
+
+/// For a call that names no revision, and has found work to do. Only its token could show it to be a repeat.
+pub fn check_token_would_be_known(map: &Mirror, request: &Request) -> Result<(), Error> {
+    let forgotten = match request {
+        Request::Create(NewVolume { token: Some(_), .. })
+        | Request::Clone { clone: NewClone { token: Some(_), .. }, .. }
+            if map.may_have_forgotten_a_delete() =>
+        {
+            "volumes have been purged"
+        }
+        Request::Rollback { snapshot, token: Some(_), .. }
+            if map.volume_named(&snapshot.volume).is_some_and(snapshots::may_forget_a_rollback) =>
+        {
+            "rollbacks of this volume have been made"
+        }
+        Request::Job(JobRequest::Begin { volume, job }) => {
+            return job.main_step(volume).map_or(Ok(()), |it| check_token_would_be_known(map, &it));
+        }
+        _ => return Ok(()),
+    };
+    Err(ErrorKind::Invalid.because(format!(
+        "so many {forgotten} that a token no longer shows whether this request is a repeat. Nothing \
+         has changed. Get /v1/revision before the first try, and send it as the header holdfast-seen"
+    )))
 }
 
 pub fn outdated() -> Error {
@@ -138,14 +167,18 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Job(JobRequest::Begin { volume, job: NewJob::Flatten { .. } }) => {
             of_volume(map, volume, &[Flattening, Attachment])
         }
-        Request::Job(JobRequest::Begin { volume, job }) => [
-            topics(view, &job.main_step(volume), edit),
-            of_volume(map, volume, &[Attachment, Release, Errand]),
-        ]
-        .concat(),
+        Request::Job(JobRequest::Begin { volume, job }) => match job.main_step(volume) {
+            Some(step) => {
+                [topics(view, &step, edit), of_volume(map, volume, &[Attachment, Release, Errand])]
+                    .concat()
+            }
+            None => of_volume(map, volume, &[Move]),
+        },
         // The same work may have been asked for again.
         Request::Job(JobRequest::Cancel { id }) => match JobId::parse(id) {
             Some(JobId::Drain(it) | JobId::Remove(it)) => map.duties_around(&it),
+            // Its id is never another move's.
+            Some(JobId::Volume(_, Aim::Move(_))) => Vec::new(),
             Some(JobId::Volume(id, Aim::Import)) => vec![Topic::Volume(id, Substance)],
             Some(JobId::Volume(id, _)) => {
                 [Flattening, Errand].map(|it| Topic::Volume(id, it)).into()
@@ -203,4 +236,25 @@ fn of_snapshot(
     let Ok((_, snapshot)) = lookup::snapshot(map, name) else { return Vec::new() };
     let top = snapshot.top();
     of_volume(map, &name.volume, &[aspects(top), vec![Aspect::SnapshotTaken(top)]].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_block::VolumeId;
+
+    use super::*;
+    use crate::mirror::Deleted;
+
+    #[test]
+    fn a_creation_relies_on_its_token_only_while_no_purge_is_forgotten() {
+        let deleted = Deleted { volume: VolumeId(0), groups: Vec::new(), birth: None.into() };
+        for (listed, token, passes) in
+            [(255, Some(1), true), (256, Some(1), false), (256, None, true)]
+        {
+            let mut map = Mirror::default();
+            map.deleted.insert(0, vec![deleted.clone(); listed]);
+            let request = Request::Create(NewVolume { token, ..Default::default() });
+            assert_eq!(check_token_would_be_known(&map, &request).is_ok(), passes);
+        }
+    }
 }

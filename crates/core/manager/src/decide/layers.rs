@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_wire::control::{LayerMerge, LayerTask};
 
-use super::Step;
+use super::{Step, moves};
 use crate::mirror::{
     Edit, History, Leftovers, Mirror, PendingLayerTask, Record, Saving, VolumeRecord,
 };
@@ -44,7 +44,7 @@ pub fn with_tasks(old: Option<&VolumeRecord>, mut volume: VolumeRecord) -> Volum
     });
     // Until its layer is sealed, a deposed gateway can still read layers that a rollback gave up.
     let is_sealed = volume.history.sealed_below >= volume.history.vacated_below;
-    let may_merge = volume.history.merging.is_none() && is_sealed;
+    let may_merge = volume.history.merging.is_none() && is_sealed && !volume.holds_merges_back();
     let merge = may_merge.then(|| next_merge(&volume, volume.history.sealed_below)).flatten();
     volume.history.ended.generation = volume.history.ended.generation.max(last_ended(&volume));
     let VolumeRecord { spec, history, .. } = &mut volume;
@@ -52,24 +52,40 @@ pub fn with_tasks(old: Option<&VolumeRecord>, mut volume: VolumeRecord) -> Volum
     // That does not wait for an earlier seal, which one stalled group could hold up.
     let ends_permits =
         old.is_some_and(|old| (old.history.shape, old.history.ended) != (shape, ended));
-    let pending_task = |sealed_below, merge| {
-        let layer_task = LayerTask { volume: spec.id, shape, ended, sealed_below, merge };
-        Some(PendingLayerTask { layer_task, groups: spec.groups.clone() })
+    let task = |sealed_below, merge| LayerTask {
+        volume: spec.body_id(),
+        shape,
+        ended,
+        sealed_below,
+        merge,
+        carry: None.into(),
     };
-    if ends_permits || (history.sealing.is_none() && history.sealed_below < history.vacated_below) {
-        history.sealing = pending_task(history.vacated_below, None);
+    let pending_task = |sealed_below, merge| {
+        Some(PendingLayerTask {
+            layer_task: task(sealed_below, merge),
+            groups: spec.groups.clone(),
+        })
+    };
+    let turn = spec.second_home().and_then(|it| it.from);
+    let to_seal = turn.map_or(history.vacated_below, |it| it.min(history.vacated_below));
+    if ends_permits || (history.sealing.is_none() && history.sealed_below < to_seal) {
+        history.sealing = pending_task(to_seal, None);
     }
     if let Some(highest) = merge.as_ref().and_then(|merge| merge.layers().highest()) {
         assert!(highest < history.sealed_below, "a layer that may be written would be merged");
         history.merging = pending_task(history.sealed_below, merge);
     }
+    let sealing = task(history.vacated_below, None);
+    moves::add_tasks(&mut volume, &sealing, ends_permits);
     volume
 }
 
-/// All that the volume's groups have been told of it, for one that may have forgotten.
-pub fn fence_task(volume: &VolumeRecord) -> LayerTask {
+/// All that the groups of one of its bodies have been told of it, for one that may have forgotten.
+pub fn fence_task(volume: &VolumeRecord, body: VolumeId) -> LayerTask {
     let History { shape, ended, sealed_below, .. } = volume.history;
-    LayerTask { volume: volume.spec.id, shape, ended, sealed_below, merge: None }
+    let other = volume.moving().filter(|_| body != volume.spec.body_id());
+    let sealed_below = other.map_or(sealed_below, |it| it.sealed_below);
+    LayerTask { volume: body, shape, ended, sealed_below, merge: None, carry: None.into() }
 }
 
 /// The last generation whose permits the groups must be told to refuse. One that has yielded is left to
@@ -93,8 +109,7 @@ pub fn start_layer(map: &Mirror, volume: &mut VolumeRecord, below: Layers) {
 /// Whether layers that were dropped may hold blocks after all, because an accepted loss has brought
 /// back a copy that missed the drop. Those would hide newer blocks that were merged to beneath them.
 pub fn may_have_leftovers(map: &Mirror, volume: &VolumeRecord) -> bool {
-    let mut groups = volume.spec.groups.iter().filter_map(|id| map.groups.get(id));
-    groups.any(|group| group.loss_of(volume.spec.id).is_some())
+    moves::has_lost_data(map, volume)
 }
 
 /// All that the volume itself reads.
@@ -205,10 +220,10 @@ pub fn awaits_gateway(volume: &VolumeRecord, generation: u64, layer: LayerId) ->
 /// Strikes off the groups that have done their layer tasks.
 pub fn layer_tasks_done(
     map: &Mirror,
-    id: VolumeId,
+    body: VolumeId,
     done: &BTreeSet<(LayerTask, GroupId)>,
 ) -> Option<Edit> {
-    let old = map.volumes.get(&id)?;
+    let old = map.volume_with_body(body)?;
     let mut volume = old.clone();
     let history = &mut volume.history;
     let finish = |pending_task: &mut PendingLayerTask| {
@@ -219,6 +234,14 @@ pub fn layer_tasks_done(
     };
     if let Some(PendingLayerTask { layer_task, .. }) = history.sealing.take_if(finish) {
         history.sealed_below = layer_task.sealed_below;
+    }
+    for moving in history.last_move.iter_mut() {
+        if let Some(PendingLayerTask { layer_task, .. }) = moving.sealing.take_if(finish) {
+            moving.sealed_below = layer_task.sealed_below;
+        }
+        if let Some(PendingLayerTask { layer_task, .. }) = moving.carrying.take_if(finish) {
+            moving.carried_below = layer_task.sealed_below;
+        }
     }
     if let Some(merge) =
         history.merging.take_if(finish).and_then(|pending_task| pending_task.layer_task.merge)

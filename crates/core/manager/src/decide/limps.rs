@@ -40,6 +40,7 @@ pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
     limps.retain(|&limper, limp| {
         limp.relapses >= MOST_RELAPSES || !is_in_the_way(view, limper, GRAVER)
     });
+    limps.retain(|&limper, limp| limp.relapses >= MOST_RELAPSES || !bars_a_detour(view, limper));
     let mut quota = None;
     for &Finding { limper, evidence, .. } in heard.convicted(map) {
         if !is_covered(map, &map.notices.limps, limper)
@@ -78,6 +79,27 @@ fn is_in_the_way(view: View, limper: Limper, times: u32) -> bool {
     };
     let mut drives = map.drives_of(limper);
     drives.any(|own| map.groups_on(own).any(|id| waits_for_worse(&map.groups[&id], own)))
+}
+
+/// Whether some group waits over a far graver slow path, which only its copy on this limper could lead it around.
+/// Until that one leads, no second rack may time the path's server. One that is still late stays out.
+fn bars_a_detour(view: View, limper: Limper) -> bool {
+    let (map, heard) = (view.map, &view.fleet.limps);
+    let least = heard.last_known_gravity(map, limper) * GRAVER;
+    let waits_over_worse = |group: &GroupRecord, own| {
+        let from = map.rack_id(group.primary);
+        let servers = group.counted().filter_map(|it| map.server_of(it));
+        let mut paths = servers.map(|server| Limper::Path { from, server });
+        group.on_probation == Some(own)
+            && !group.counts(own)
+            && !map.leads_over_a_slow_path(group, own)
+            && paths.any(|it| {
+                map.notices.limps.contains_key(&it) && heard.gravity(map, it) > Some(least)
+            })
+    };
+    let mut drives = map.drives_of(limper);
+    !heard.is_still_late(map, limper)
+        && drives.any(|own| map.groups_on(own).any(|id| waits_over_worse(&map.groups[&id], own)))
 }
 
 /// For how much longer it must do well before it is trusted again.

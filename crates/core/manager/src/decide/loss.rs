@@ -431,15 +431,18 @@ fn after_loss<'a>(
 /// What must come before a volume grows: each of its groups that has lost data learns where the volume
 /// ended, since beyond that an absent block is no lost one. `None` once they all serve with that knowledge.
 pub fn bound_losses(view: View, volume: &VolumeSpec) -> Result<Option<Edit>, Error> {
-    let groups = volume.groups.iter().filter_map(|id| view.map.groups.get(id));
+    let groups = crate::mirror::stripes_of(volume.homes());
+    let groups = groups.filter_map(|(id, body)| Some((view.map.groups.get(&id)?, body)));
     let (mut edits, mut unsettled) = (Vec::new(), None);
-    for (group, loss) in groups.filter_map(|it| Some((it, it.loss_of(volume.id)?))) {
-        if loss.grown.iter().any(|&(grown, _)| grown == volume.id) {
+    let mut bounded = BTreeSet::new();
+    for (group, body, loss) in groups.filter_map(|(it, body)| Some((it, body, it.loss_of(body)?))) {
+        // A group that has both of its bodies takes two edits.
+        if loss.grown.iter().any(|&(grown, _)| grown == body) || !bounded.insert(group.id) {
             unsettled = unsettled.or((!view.is_serving(group)).then_some(group.id));
             continue;
         }
         let mut loss = loss.clone();
-        loss.grown.retain(|(id, _)| view.map.volumes.contains_key(id));
+        loss.grown.retain(|(id, _)| view.map.volume_with_body(*id).is_some());
         if loss.grown.len() >= MOST_GROWN {
             return Err(ErrorKind::Conflict.because(format!(
                 "{MOST_GROWN} volumes have grown since {} lost data, and it can keep track of no \
@@ -447,7 +450,7 @@ pub fn bound_losses(view: View, volume: &VolumeSpec) -> Result<Option<Edit>, Err
                 group.id, volume.name
             )));
         }
-        loss.grown.push((volume.id, volume.size_bytes / BLOCK_BYTES as u64));
+        loss.grown.push((body, volume.size_bytes / BLOCK_BYTES as u64));
         let next = GroupRecord { config: group.config + 1, lost: Some(loss), ..group.clone() };
         edits.push(view.map.put(Record::Group(view.succeed(next))));
     }

@@ -24,6 +24,7 @@ pub mod layers;
 pub mod limps;
 pub mod lookup;
 pub mod loss;
+pub mod moves;
 pub mod names;
 pub mod notices;
 pub mod outages;

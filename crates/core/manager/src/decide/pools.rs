@@ -12,11 +12,13 @@ use holdfast_wire::control::Enrolment;
 
 use super::placement::MOST_AT_ONCE;
 use super::tokens::Token;
-use super::{Step, checks, usage};
+use super::{Step, checks, spellings, usage};
 use crate::Config;
 use crate::api::{Duty, Error, ErrorKind, NewPool, PoolInfo, PoolRequest, Response};
 use crate::fleet::View;
-use crate::mirror::{Edit, Key, Mirror, PoolRecord, Record, Saving, VolumeRecord, shuffle};
+use crate::mirror::{
+    Edit, Key, Mirror, PoolRecord, ProjectRecord, Record, Saving, VolumeRecord, shuffle,
+};
 use crate::wording::some;
 
 /// As much as a superblock has room for.
@@ -46,7 +48,11 @@ pub fn decide(
             let old = find(map, name)?;
             match old.tier == settings.tier {
                 true => Step::Done(shown(old)),
-                false => save(map, PoolRecord { tier: settings.tier.clone(), ..old })?,
+                false => {
+                    check_spelling(map, &old.name, &settings.tier)?;
+                    check_quotas_stay(map, &old, &settings.tier)?;
+                    save(map, PoolRecord { tier: settings.tier.clone(), ..old })?
+                }
             }
         }
         PoolRequest::Delete { name } => {
@@ -70,11 +76,38 @@ pub fn check_name(name: &str) -> Result<(), Error> {
 }
 
 fn check_short_name(name: &str, what: &str) -> Result<(), Error> {
-    if name.len() > LONGEST_NAME {
-        let why = format!("{name:?} cannot name a {what}; use up to {LONGEST_NAME} characters");
-        return Err(ErrorKind::Invalid.because(why));
+    checks::check_name_within(name, what, LONGEST_NAME)
+}
+
+/// Two spellings would be two tiers, and a quota in one would not hold in the other.
+fn check_spelling(map: &Mirror, pool: &str, tier: &str) -> Result<(), Error> {
+    let others = map.all_pools().into_iter().filter(|it| it.name != pool).map(|it| it.tier);
+    let alike = Vec::from_iter(others.filter(|it| spellings::plain(it) == spellings::plain(tier)));
+    match alike.first().filter(|_| !alike.iter().any(|it| it == tier)) {
+        None => Ok(()),
+        Some(other) => Err(ErrorKind::Conflict.because(format!(
+            "there is a tier {other:?}. If {tier:?} means that, give `--tier {other}`. If not, choose a \
+             name that differs more"
+        ))),
     }
-    checks::check_name(name, what)
+}
+
+/// Quotas go by a tier's name, so renaming its only pool would lift them unseen.
+fn check_quotas_stay(map: &Mirror, pool: &PoolRecord, tier: &str) -> Result<(), Error> {
+    let old = &pool.tier;
+    let is_lifted = |it: &&ProjectRecord| {
+        it.tier_quotas.contains_key(old) && !it.tier_quotas.contains_key(tier)
+    };
+    let names = Vec::from_iter(map.projects.values().filter(is_lifted).map(|it| &it.name));
+    if names.is_empty() || map.all_pools().iter().any(|it| it.tier == *old && it.name != pool.name)
+    {
+        return Ok(());
+    }
+    Err(ErrorKind::Conflict.because(format!(
+        "that would lift the quota of {} in the tier {old}. End each with `holdfast project set PROJECT \
+         --tier-quota {old}=none` first, and set one for {tier} afterwards",
+        some("project", &names)
+    )))
 }
 
 pub fn find(map: &Mirror, name: &str) -> Result<PoolRecord, Error> {
@@ -110,6 +143,7 @@ fn create(map: &Mirror, new: &NewPool, entropy: u64) -> Result<Step<PoolRecord>,
         );
     }
     let tier = new.tier.clone().unwrap_or_else(|| new.name.clone());
+    check_spelling(map, &new.name, &tier)?;
     save(map, PoolRecord { tier, token: token.stamp, ..PoolRecord::blank(&new.name) })
 }
 

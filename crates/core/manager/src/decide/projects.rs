@@ -160,7 +160,9 @@ fn delete(map: &Mirror, name: &str, first_id: &mut Option<u64>) -> Result<Step<(
 pub fn save_within_quota(map: &Mirror, volume: VolumeRecord) -> Result<Edit, Error> {
     let project = map.project_of(&volume);
     let added = volume.charge().beyond(map.charge_for(volume.spec.id, &project.name));
-    check_tier_quota(map, &project, &map.tier_of(map.pool_of(&volume)), added.size_bytes)?;
+    for pool in map.pools_charged_for(&volume).into_iter().flatten() {
+        check_tier_quota(map, &project, &map.tier_of(pool), added.size_bytes)?;
+    }
     Ok(admit(map, &project, added)?.and(layers::save(map, volume)))
 }
 

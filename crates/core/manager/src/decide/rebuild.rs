@@ -201,10 +201,11 @@ fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord, next: &[Mem
         && (group.has_no_old_copy || has_work_waiting(view, group))
 }
 
-/// Whether a merge or a flattening waits for a copy that is out.
+/// Whether a merge, a move or a flattening waits for a copy that is out.
 pub fn has_work_waiting(view: View, group: &GroupRecord) -> bool {
     let mut volumes = view.map.volumes_in(group.id).filter_map(|id| view.map.volumes.get(&id));
-    (!group.may_merge() && view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some()))
+    (!group.may_merge()
+        && view.map.layer_tasks_in(group.id).any(|it| it.merge.is_some() || it.carry.is_some()))
         || (!group.may_flatten() && volumes.any(|it| it.history.flattening))
 }
 

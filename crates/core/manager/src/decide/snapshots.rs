@@ -390,3 +390,8 @@ pub fn put_snapshot(snapshot: &mut Snapshot, deleted_at: u64, keep_seconds: u64)
 pub fn owner_of(snapshot: &Snapshot) -> Option<&str> {
     if *snapshot.kind == SnapshotKind::Scheduled { Some(OWNER) } else { snapshot.owner.as_deref() }
 }
+
+/// Whether the volume's list of tokens is full.
+pub fn may_forget_a_rollback(volume: &VolumeRecord) -> bool {
+    volume.history.rollbacks.len() >= ROLLBACKS_REMEMBERED
+}

@@ -98,9 +98,14 @@ impl<'a> Candidates<'a> {
         if are_ideal(view, group, &options) {
             return options;
         }
-        options.extend(self.best_of_each_rack(group, copyset));
+        // Only one that is beside a copy can displace either of two that will do.
+        let will_do = matches!(options[..], [a, b] if view.map.rack(a) != view.map.rack(b))
+            && options.iter().all(|&it| fit(view, group, it) != Fit::SameServer);
+        let is_worth_a_look =
+            |rack: &str| !will_do || group.members.iter().any(|it| view.map.rack(it.drive) == rack);
+        options.extend(self.best_of_each_rack(group, copyset, is_worth_a_look));
         // The sort is stable, so among equals the present standbys come first.
-        options.sort_by_key(|&drive| (!group.is_witness(drive), fit(view, group, drive)));
+        options.sort_by_cached_key(|&drive| (!group.is_witness(drive), fit(view, group, drive)));
         // One that limps stays if there is no other. A group with none would let a slow copy go.
         options
             .extend(group.pure_standbys().filter(|&it| view.map.is_limping(it) && view.is_up(it)));
@@ -119,23 +124,30 @@ impl<'a> Candidates<'a> {
 
     /// Each group, or each copyset, draws its own order of racks and of drives, which spreads the
     /// standbys evenly.
-    fn best_of_each_rack(&mut self, group: &GroupRecord, copyset: Option<Copyset>) -> Vec<DriveId> {
+    fn best_of_each_rack(
+        &mut self,
+        group: &GroupRecord,
+        copyset: Option<Copyset>,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Vec<DriveId> {
         let view = self.view;
         let (seed, choices) =
             copyset.map_or((group.id.0.into(), 1), |set| (set.lot(), CHOICES_FOR_A_COPYSET));
         let lot = |drive: DriveId| shuffle(seed, drive.0);
+        let servers = Vec::from_iter(group.members.iter().map(|it| view.map.server_of(it.drive)));
         let best_of = |drives: &Vec<DriveId>| {
             let (before, after) = drives.split_at(lot(drives[0]) as usize % drives.len());
             let is_free =
                 |&&it: &&DriveId| group.member(it).is_none() && !view.is_left_alone(group.id, it);
             let mut free = after.iter().chain(before).filter(is_free);
-            let apart = free.clone().filter(|&&drive| fit(view, group, drive) != Fit::SameServer);
+            let apart = free.clone().filter(|&&it| !servers.contains(&view.map.server_of(it)));
             let idlest = apart.take(choices).min_by_key(|&&drive| view.map.standby_load(drive));
             idlest.or(free.next()).copied()
         };
         let racks =
             self.racks.entry(*group.pool).or_insert_with(|| by_rack(view.of_pool(*group.pool)));
-        let mut best: Vec<_> = racks.values().filter_map(best_of).collect();
+        let wanted = racks.iter().filter(|it| is_wanted(it.0));
+        let mut best: Vec<_> = wanted.filter_map(|it| best_of(it.1)).collect();
         best.sort_by_key(|&drive| lot(drive));
         best
     }

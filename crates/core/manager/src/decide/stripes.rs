@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{BLOCK_BYTES, DriveId, GroupId};
 use holdfast_map::{COPIES, GatewayId, Member};
+use rustc_hash::FxHashMap;
 
 use crate::Config;
 use crate::fleet::View;
@@ -24,7 +25,7 @@ const STRIPE_BYTES: u64 = 128 << 30;
 
 /// And one for each such part of a drive, so that its share of any drive fits there. Not in a pool that is promised
 /// more than it has, whose volumes must stay thin anyway.
-const STRIPES_IN_A_DRIVE: u64 = 4;
+pub const STRIPES_IN_A_DRIVE: u64 = 4;
 /// A large volume's groups are chosen among this many times as many.
 const CHOICES: usize = 8;
 
@@ -49,8 +50,14 @@ pub fn stripes_for(config: &Config, cluster_groups: usize, size_bytes: u64) -> u
 pub struct Placer<'a> {
     view: View<'a>,
     ranking: &'a Ranking,
+    /// Those that have been given a share, and as many others as one volume can need.
     emptiest: BTreeSet<Provision>,
-    added: BTreeMap<GroupId, u64>,
+    /// The others after those, in order. Each takes a look at a report, so it is found only on need.
+    rest: Box<dyn Iterator<Item = Provision> + 'a>,
+    added: FxHashMap<GroupId, u64>,
+    added_to_drives: FxHashMap<DriveId, u64>,
+    /// Of what the pool has promised, what is no reason to doubt that a volume will be filled.
+    pub discounted: u64,
 }
 
 impl<'a> Placer<'a> {
@@ -61,12 +68,15 @@ impl<'a> Placer<'a> {
         let stripes = config.groups_per_volume.max(1);
         let wanted = most_volumes * stripes;
         let nearly_emptiest = ranking.emptiest().take(wanted + MOST_PASSED_OVER);
-        let mut emptiest: BTreeSet<_> =
-            nearly_emptiest.filter(|it| is_serving(view, it.group)).take(wanted).collect();
+        let mut rest: Box<dyn Iterator<Item = _>> =
+            Box::new(nearly_emptiest.filter(move |it| is_serving(view, it.group)).take(wanted));
+        let mut emptiest = BTreeSet::from_iter(rest.by_ref().take(stripes));
         if emptiest.len() < stripes {
-            emptiest = ranking.emptiest().take(wanted).collect();
+            rest = Box::new(ranking.emptiest().take(wanted));
+            emptiest = rest.by_ref().take(stripes).collect();
         }
-        Self { view, ranking, emptiest, added: BTreeMap::new() }
+        let (added, added_to_drives) = Default::default();
+        Self { view, ranking, emptiest, rest, added, added_to_drives, discounted: 0 }
     }
 
     /// For a volume that is too large for the `usual` number of groups: enough of them, on as many drives as can be.
@@ -86,7 +96,7 @@ impl<'a> Placer<'a> {
         let drive_bytes = smallest * BLOCK_BYTES as u64;
         let promised =
             map.provisions.of_pool(*anchor.pool).saturating_add(self.added.values().sum());
-        let could_be_filled = promised.saturating_add(size_bytes)
+        let could_be_filled = promised.saturating_add(size_bytes).saturating_sub(self.discounted)
             / view.drive_count().max(1) as u64
             <= drive_bytes / COPIES as u64;
         let part = if could_be_filled { drive_bytes / STRIPES_IN_A_DRIVE } else { STRIPE_BYTES };
@@ -138,9 +148,15 @@ impl<'a> Placer<'a> {
 
     fn charge(&mut self, groups: &[GroupId], share: u64) {
         for &group in groups {
-            self.emptiest.remove(&Provision::new(group, self.bytes_in(group)));
+            let was_listed = self.emptiest.remove(&Provision::new(group, self.bytes_in(group)));
+            if was_listed && !self.added.contains_key(&group) {
+                self.emptiest.extend(self.rest.find(|it| !self.added.contains_key(&it.group)));
+            }
             *self.added.entry(group).or_default() += share;
             self.emptiest.insert(Provision::new(group, self.bytes_in(group)));
+            for member in self.view.map.groups.get(&group).into_iter().flat_map(|it| &it.members) {
+                *self.added_to_drives.entry(member.drive).or_default() += share;
+            }
         }
     }
 
@@ -189,8 +205,8 @@ impl<'a> Placer<'a> {
 
     /// Its provisioned bytes, and its count of groups, which goes by its size.
     fn load_of(&self, drive: DriveId) -> (u64, u64) {
-        let groups = self.view.map.groups_on(drive);
-        let bytes = groups.map(|it| self.bytes_in(it)).fold(0, u64::saturating_add);
+        let added = self.added_to_drives.get(&drive).copied().unwrap_or(0);
+        let bytes = self.view.map.provisions.of_drive(drive).saturating_add(added);
         (bytes, self.view.map.load(drive).max(1) as u64)
     }
 

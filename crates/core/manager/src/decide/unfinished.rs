@@ -76,7 +76,8 @@ pub fn check_allows(map: &Mirror, request: &Request) -> Result<(), Error> {
         | Rollback { .. }
         | Job(JobRequest::Begin { job: NewJob::Rollback { .. }, .. }) => Ok(()),
         // The mark outlasts these.
-        Detach { .. }
+        Job(JobRequest::Begin { job: NewJob::Move { .. }, .. })
+        | Detach { .. }
         | Dismiss { .. }
         | Release { .. }
         | Evacuate { .. }

@@ -21,7 +21,10 @@ pub fn bytes(blocks: u64) -> u64 {
 }
 
 pub fn used_bytes(view: View, volume: &VolumeRecord) -> Option<u64> {
-    Some(bytes(view.fleet.ledger.account(volume.spec.id, &volume.spec.groups)?.blocks))
+    Some(bytes(match volume.spec.second_home() {
+        None => view.fleet.ledger.account(volume.spec.body_id(), &volume.spec.groups)?.blocks,
+        Some(_) => Contents::of(view, volume)?.layers.values().map(|it| it.data).sum(),
+    }))
 }
 
 /// All but what its clones read.
@@ -47,12 +50,13 @@ pub fn freeable_in_trash(view: View, id: TrashId) -> Option<u64> {
 }
 
 pub fn describe(view: View, volume: &VolumeRecord) -> Option<VolumeUse> {
-    let account = view.fleet.ledger.account(volume.spec.id, &volume.spec.groups)?;
+    let (body, groups) = volume.spec.writing_body();
+    let account = view.fleet.ledger.account(body, groups)?;
     Some(VolumeUse {
         id: volume.spec.id,
         name: volume.spec.name.clone(),
         project: volume.tenancy.project.clone(),
-        used_bytes: bytes(account.blocks),
+        used_bytes: used_bytes(view, volume)?,
         bytes_per_second: (account.rate(view.now) * BLOCK_BYTES as f64) as u64,
     })
 }
@@ -74,9 +78,11 @@ pub struct Contents<'a> {
 impl<'a> Contents<'a> {
     pub fn of(view: View, volume: &'a VolumeRecord) -> Option<Self> {
         let (ledger, spec) = (&view.fleet.ledger, &volume.spec);
-        ledger.account(spec.id, &spec.groups)?;
+        spec.homes().try_for_each(|(body, groups)| ledger.account(body, groups).map(drop))?;
         let (mut layers, mut first_kept) = (BTreeMap::<_, Blocks>::new(), BTreeMap::new());
-        for part in spec.groups.iter().flat_map(|&group| ledger.layers_in(group, spec.id)) {
+        let parts = crate::mirror::stripes_of(spec.homes())
+            .flat_map(|(group, body)| ledger.layers_in(group, body));
+        for part in parts.filter(|it| spec.home_of(it.layer).0 == it.volume) {
             let sum = layers.entry(part.layer).or_default();
             (sum.data, sum.covered) =
                 (sum.data + part.data_blocks, sum.covered + part.covered_blocks);

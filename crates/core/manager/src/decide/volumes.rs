@@ -5,13 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Attachments, GatewayId, PoolId, RateLimits, VolumeSpec};
+use holdfast_map::{Attachments, BodyRef, GatewayId, PoolId, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
 use super::stripes::{Placer, stripes_for};
 use super::tokens::Token;
 use super::{
-    Step, attachments, checks, layers, lookup, loss, names, pools, projects, states, tenancy, usage,
+    Step, attachments, checks, layers, lookup, loss, moves, names, pools, projects, states,
+    tenancy, usage,
 };
 use crate::Config;
 use crate::api::{
@@ -139,6 +140,7 @@ impl<'a> Creation<'a> {
             limits: new.limits,
             serial: new.serial.clone().or_else(|| super::names::serial_for(&new.name)).into(),
             reconnected_at_bytes: 0.into(),
+            bodies: Default::default(),
         };
         let (history, attachments) = (History::default(), Attachments::default());
         let (token, generation, released, doubts) = (token.stamp, 0, 0, Vec::new());
@@ -317,14 +319,26 @@ fn check_limits(limits: RateLimits) -> Result<(), Error> {
     }
 }
 
-/// Strikes a group from those that still hold a deleted volume's data.
-pub fn purged(map: &Mirror, id: VolumeId, group: GroupId) -> Option<Edit> {
-    let mut purge = map.purges.get(&id).filter(|it| it.groups.contains(&group))?.clone();
-    let remembered = map.remember_delete(Deleted {
-        volume: id,
-        groups: purge.groups.clone(),
-        birth: purge.birth,
-    });
+pub fn remember_delete(map: &Mirror, (volume, groups): BodyRef, birth: Option<Birth>) -> Edit {
+    map.remember_delete(Deleted { volume, groups: groups.to_vec(), birth: birth.into() })
+}
+
+/// Strikes a group from those that still hold a body's data.
+pub fn purged(map: &Mirror, body: VolumeId, group: GroupId) -> Option<Edit> {
+    let id = map.owner_of(body);
+    let Some(mut purge) = map.purges.get(&id).cloned() else {
+        return moves::erased(map, map.volumes.get(&id)?, body, group);
+    };
+    if let Some(first) = purge.first.as_mut() {
+        let place = first.groups.iter().position(|&it| (first.id, it) == (body, group))?;
+        let remembered = remember_delete(map, first.as_ref(), None);
+        first.groups.remove(place);
+        purge.first.take_if(|it| it.groups.is_empty());
+        return Some(map.put(Record::Purge(id, purge)).saved(Saving::Never).and(remembered));
+    } else if purge.body_id(id) != body || !purge.groups.contains(&group) {
+        return None;
+    }
+    let remembered = remember_delete(map, (body, &purge.groups), *purge.birth);
     purge.groups.retain(|&other| other != group);
     purge.groups_purged = purge.groups_purged.saturating_add(1);
     let last = purge.groups.is_empty();
@@ -393,6 +407,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
             .collect(),
         flattening: volume.history.flattening,
         attached_to_flatten: view.map.errand_of(volume) == Some(&Work::Detach),
+        moving_to: view.map.goal_of(volume).map(|it| view.map.pool_name(it)),
         merging: layers::is_merging(volume),
     }
 }

@@ -14,7 +14,7 @@ pub fn examine(view: View, status: &mut Status) {
     let bays = view.reports().flat_map(|(_, report)| &report.drives);
     let mut by_volume = BTreeMap::<_, BTreeSet<_>>::new();
     for (volume, block) in bays.flat_map(|bay| &bay.disagreements) {
-        if let Some(volume) = view.map.volumes.get(volume) {
+        if let Some(volume) = view.map.volume_with_body(*volume) {
             let offset = block.saturating_mul(BLOCK_BYTES as u64);
             by_volume.entry(&volume.spec.name).or_default().insert(offset);
         }

@@ -27,7 +27,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
             rack: record.rack.clone(),
             pool: Some(view.map.pool_name(*record.pool)),
             capacity_bytes: bytes(record.capacity_blocks),
-            provisioned_bytes: view.map.groups_on(id).map(|it| view.map.provisions.of(it)).sum(),
+            provisioned_bytes: view.map.provisions.of_drive(id),
             duty: view.map.duty(id),
             groups: view.map.load(id),
             leading: view.map.groups_on(id).filter(leads).count(),

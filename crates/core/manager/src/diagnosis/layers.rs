@@ -99,8 +99,8 @@ fn of_flattening(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     } else if !volume.is_attached() {
         return Some((Cause::Detached, Vec::new()));
     }
-    let parents = history.parents.iter().filter(|_| !history.copied);
-    let read: Vec<_> = parents.flat_map(|it| it.groups.iter().copied()).collect();
+    let parents = view.map.parents_of(volume).into_iter().filter(|_| !history.copied);
+    let read: Vec<_> = parents.flat_map(|it| it.groups).collect();
     let lacks_room = !history.copied && view.lacks_headroom(own);
     (lacks_room.then_some((Cause::Room, Vec::new())))
         .or_else(|| {
@@ -115,7 +115,7 @@ fn of_flattening(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
 fn of_merging(view: View, volume: &VolumeRecord) -> Option<Hindrance> {
     let history = &volume.history;
     if matches!(history.leftovers, Leftovers::Checking | Leftovers::Dropping) {
-        let read = Vec::from_iter(history.parents.iter().flat_map(|it| it.groups.iter().copied()));
+        let read = Vec::from_iter(view.map.parents_of(volume).into_iter().flat_map(|it| it.groups));
         if let Some(hindrance) = blame(view, &read, Cause::NotServing, is_not_serving) {
             return Some(hindrance);
         } else if history.leftovers == Leftovers::Checking {

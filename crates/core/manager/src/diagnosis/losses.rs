@@ -22,8 +22,9 @@ pub fn examine(view: View, status: &mut Status) {
     let mut failed_readers = BTreeMap::<_, BTreeSet<DriveId>>::new();
     let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<DriveId>)>::new();
     for (bay, loss) in bays().flat_map(|bay| bay.losses.iter().map(move |loss| (bay, loss))) {
-        if let Some(volume) = view.map.volumes.get(&loss.volume) {
-            let (offsets, unasked) = by_volume.entry((&volume.spec.name, loss.volume)).or_default();
+        if let Some(volume) = view.map.volume_with_body(loss.volume) {
+            let (offsets, unasked) =
+                by_volume.entry((&volume.spec.name, volume.spec.id)).or_default();
             offsets.insert(loss.block.saturating_mul(BLOCK_BYTES as u64));
             unasked.extend(erasure::unasked(view, bay, loss.group));
             failed_readers

@@ -91,8 +91,8 @@ fn examine_large_volumes(view: View, pool: &PoolInfo, status: &mut Status) {
         for group in map.groups_on(drive) {
             let blocks =
                 |id| view.fleet.ledger.layers_in(group, id).map(|it| it.data_blocks).sum::<u64>();
-            let large = map.volumes_in(group).filter(|&id| blocks(id) > bay.capacity_blocks / 3);
-            names.extend(large.filter_map(|id| map.volumes.get(&id)).map(|it| it.own_name()));
+            let large = map.bodies_in(group).filter(|&id| blocks(id) > bay.capacity_blocks / 3);
+            names.extend(large.filter_map(|id| map.volume_with_body(id)).map(|it| it.own_name()));
         }
     }
     if !names.is_empty() {
@@ -101,7 +101,7 @@ fn examine_large_volumes(view: View, pool: &PoolInfo, status: &mut Status) {
                 "Drives are full while others have room, because {} grew beyond what so few groups can hold.",
                 some("volume", &Vec::from_iter(names))
             ),
-            "More drives will not help. Copy it to a new volume of its present size, which gets more groups.",
+            "More drives will not help. Run `holdfast volume move` on it, which spreads it over more groups.",
         );
     }
 }

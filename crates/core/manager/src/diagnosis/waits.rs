@@ -33,12 +33,23 @@ pub fn examine(view: View, status: &mut Status) {
             history.snapshots.iter().rev().take_while(|it| it.top() >= history.sealed_below)
         {
             let cause = match &history.sealing {
+                _ if volume
+                    .spec
+                    .second_home()
+                    .is_some_and(|it| it.from <= Some(snapshot.top())) =>
+                {
+                    "the volume's move to end".to_owned()
+                }
                 Some(sealing) if snapshot.top() < history.vacated_below => {
                     format!("{} to seal what was written before", some("group", &sealing.groups))
                 }
                 _ => format!("{} to save what was written before", gateway(view, volume)),
             };
             waits.entry(("snapshot", cause)).or_default().push(format!("{name}@{}", snapshot.name));
+        }
+        if let Some(moving) = volume.moving() {
+            let cause = crate::decide::jobs::awaited_by_move(view, volume, moving);
+            waits.entry(("moving volume", cause)).or_default().push(name.clone());
         }
         for cause in awaited_by_commands(view, volume) {
             waits.entry(("volume", cause)).or_default().push(name.clone());
@@ -187,7 +198,7 @@ fn why_guests_wait(
     through: GatewayId,
     only_read: bool,
 ) -> (String, &'static str) {
-    let groups = Vec::from_iter(affected::stripes(volume).map(|(_, group)| group));
+    let groups = Vec::from_iter(affected::stripes(view.map, volume).map(|(_, group)| group));
     let is_stalled = |id: &GroupId| view.map.groups.get(id).is_none_or(|it| !view.is_serving(it));
     if groups.iter().any(is_stalled) {
         ("a group is not serving".to_owned(), "See what is said of the groups.")
@@ -206,7 +217,7 @@ fn why_guests_wait(
         )
     } else if let Some(awaited) = awaited_by_handover(view, volume).filter(|_| !only_read) {
         (format!("they wait for {awaited}"), "Check that both gateways reach the managers.")
-    } else if !only_read && view.lacks_headroom(&volume.spec.groups) {
+    } else if !only_read && view.lacks_headroom(volume.spec.writing_body().1) {
         let remedy = "Add drives, or delete volumes or snapshots.";
         ("a drive is nearly full, so their writes may be waiting for room".to_owned(), remedy)
     } else {

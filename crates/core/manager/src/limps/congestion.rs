@@ -15,29 +15,34 @@ use super::evidence::Host;
 /// longer show that a suspect doubles the tail.
 const ONE_IN: u64 = 4;
 const LATE: usize = THRESHOLDS.len() - 2;
+/// Gateways that hold work back keep the queues short. While most say that they do, 8 ms is late.
+const LATE_BEHIND_GATEWAYS: usize = 2;
 /// Queues empty one after another, and the last would stand out.
-const DRAINS_WITHIN: Duration = Duration::from_secs(5);
+pub const DRAINS_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 pub struct Congestion {
-    /// For each primary's server in this round: of how many followers in other racks it has told, and how many were late.
-    round: BTreeMap<Host, (u32, u32)>,
+    /// For each primary's server in this round: of how many followers in other racks it has told, and how many were late by each measure.
+    round: BTreeMap<Host, (u32, [u32; 2])>,
     last_seen: Option<Time>,
 }
 
 impl Congestion {
     pub fn hear(&mut self, primary: Host, follower: Host, operations: u32, stage: &Stage) {
         if operations > 0 && follower.rack != primary.rack {
-            let slow = stage.took[LATE];
             let (all, late) = self.round.entry(primary).or_default();
             *all += 1;
-            *late += u32::from(u64::from(slow) * ONE_IN >= operations.into());
+            for (late, level) in late.iter_mut().zip([LATE, LATE_BEHIND_GATEWAYS]) {
+                *late += u32::from(u64::from(stage.took[level]) * ONE_IN >= operations.into());
+            }
         }
     }
 
-    pub fn end_round(&mut self, now: Time) {
+    pub fn end_round(&mut self, now: Time, gateways_hold_back: bool) {
         let round = std::mem::take(&mut self.round);
-        let waiting = round.iter().filter(|(_, (all, late))| late * 2 > *all);
+        let waiting = round
+            .iter()
+            .filter(|(_, (all, late))| late[usize::from(gateways_hold_back)] * 2 > *all);
         let racks = BTreeSet::from_iter(waiting.clone().map(|(host, _)| host.rack));
         if waiting.count() * 2 > round.len() && racks.len() > 1 {
             self.last_seen = Some(now);

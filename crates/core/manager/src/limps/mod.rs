@@ -3,6 +3,7 @@
 //! Invariant: this is evidence and time alone, and is lost with the process. What has been decided
 //! is in the map's notices, so a manager that restarts only begins each probation afresh.
 
+mod backlogs;
 mod congestion;
 mod evidence;
 mod flaps;
@@ -12,10 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{GroupRecord, PoolId, RackId, ServerId};
-use holdfast_wire::control::Headroom;
+use holdfast_map::{GatewayId, GroupRecord, PoolId, RackId, ServerId};
+use holdfast_wire::control::{Backlog, Headroom};
 use holdfast_wire::lateness::LatenessReport;
 
+use self::backlogs::Backlogs;
 use self::congestion::Congestion;
 pub use self::evidence::Finding;
 use self::evidence::Host;
@@ -35,6 +37,8 @@ const KEEPING_UP_FOR: Duration = Duration::from_secs(3);
 const ONE_BEHIND_IN: usize = 10;
 /// Whoever limps again within this time of a return has relapsed.
 const MEMORY: Duration = Duration::from_secs(600);
+/// An overload may never end, and drives would fill unevenly meanwhile.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Default)]
 pub struct Limps {
@@ -44,6 +48,9 @@ pub struct Limps {
     /// the second keeps only drives from being blamed, and anybody from being emptied.
     congestion: Congestion,
     drives_congestion: Congestion,
+    backlogs: Backlogs,
+    /// Since when the servers or the gateways have told of an overload.
+    overloaded_since: Option<Time>,
     round_ends: Time,
     /// Of the last round, the gravest first.
     findings: Vec<Finding>,
@@ -96,6 +103,15 @@ impl Limps {
         self.out_of_touch.extend(&report.out_of_touch);
     }
 
+    pub fn hear_lane(&mut self, gateway: GatewayId, backlog: Backlog) {
+        self.backlogs.hear(gateway, backlog);
+    }
+
+    /// Guests want all that the network and the servers can carry, so no moves begin.
+    pub fn defers_balancing(&self, now: Time) -> bool {
+        self.overloaded_since.is_some_and(|since| now - since < LONGEST_DEFERRAL)
+    }
+
     /// Whether most machines are late together, or have just been. Nobody is judged meanwhile.
     pub fn is_congested(&self) -> bool {
         self.congestion.is_on()
@@ -114,8 +130,11 @@ impl Limps {
     pub fn end_round(&mut self, view: View, timings: &mut Timings) {
         let View { now, map, .. } = view;
         let lasted = now - std::mem::replace(&mut self.round_ends, now + ROUND) + ROUND;
-        self.congestion.end_round(now);
-        self.drives_congestion.end_round(now);
+        self.backlogs.end_round(now);
+        self.congestion.end_round(now, self.backlogs.are_standing());
+        self.drives_congestion.end_round(now, false);
+        let is_overloaded = self.is_congested() || self.backlogs.are_standing();
+        self.overloaded_since = self.overloaded_since.or(Some(now)).filter(|_| is_overloaded);
         if self.is_congested() {
             timings.0.clear();
             return self.strike_round(now, lasted, map);
@@ -197,6 +216,11 @@ impl Limps {
     pub fn gravity(&self, map: &Mirror, limper: Limper) -> Option<Duration> {
         let own = self.findings.iter().filter(|it| limper.explains(map, it.limper));
         own.map(|it| it.evidence.gravity()).max()
+    }
+
+    /// Whether it has been late in the last few rounds too, and not only in older evidence.
+    pub fn is_still_late(&self, map: &Mirror, limper: Limper) -> bool {
+        self.findings.iter().any(|it| it.is_lasting && limper.explains(map, it.limper))
     }
 
     /// The gravest limpers are sent nothing for long spells, so a lack of findings shows no cure.

@@ -121,7 +121,9 @@ impl Absorptions {
     fn look_at_losses(&mut self, view: View) {
         self.mended.retain(|_, at| view.now - *at < LOSS_PERIOD);
         let bays = view.reports().flat_map(|(_, report)| &report.drives);
-        for id in BTreeSet::from_iter(bays.flat_map(|bay| &bay.losses).map(|it| it.volume)) {
+        for id in BTreeSet::from_iter(
+            bays.flat_map(|bay| &bay.losses).map(|it| view.map.owner_of(it.volume)),
+        ) {
             if let Some(volume) =
                 view.map.volumes.get(&id).filter(|_| !self.mended.contains_key(&id))
                 && Contents::of(view, volume).is_some_and(|it| it.has_new_writes())
@@ -145,7 +147,8 @@ impl Absorptions {
         let is_cramped = |id: &VolumeId| {
             view.map.volumes.get(id).is_some_and(|it| view.lacks_headroom(&it.spec.groups))
         };
-        let mut due: Vec<_> = trimmed.map(|(&id, _)| id).filter(is_cramped).collect();
+        let mut due: Vec<_> =
+            trimmed.map(|(&id, _)| view.map.owner_of(id)).filter(is_cramped).collect();
         if watch.is_filling_up(bay) {
             due.extend(view.map.groups_on(drive).flat_map(|group| view.map.volumes_in(group)));
         }
@@ -167,6 +170,7 @@ fn is_ready(view: View, volume: &VolumeRecord) -> bool {
     volume.history.sealed_below == volume.spec.layer
         && volume.attachments.successor.is_none()
         && !layers::is_merging(volume)
+        && !volume.holds_merges_back()
         && view.map.lock_on(Subject::Volume(volume.spec.id)).is_none()
         && volume.spec.groups.iter().all(is_whole)
 }

@@ -33,7 +33,7 @@ pub struct Answers {
 
 struct Decided {
     id: CallId,
-    response: Response,
+    response: Box<Response>,
     /// Of the map that it came from.
     revision: Revision,
     awaits: Awaited,
@@ -125,7 +125,7 @@ impl Manager {
                 self.seek_note_of(to_note, Quorum::Write);
                 self.answers.decided.push_back(Decided {
                     id: call.id,
-                    response,
+                    response: Box::new(response),
                     revision: self.map.version().map_or(0, |it| it.revision),
                     awaits: Awaited::Drives(to_note),
                     deadline: now + TASK_LIFE,
@@ -138,13 +138,21 @@ impl Manager {
     /// Those that are overdue fail. So do all if the map is in doubt, since it may be another by now.
     pub(super) fn release_answers(&mut self, now: Time) {
         let has_map = self.session.has_map();
+        let waits_on = |it: &Decided| {
+            now < it.deadline
+                && matches!(it.awaits, Awaited::Drives(it) if !self.noting.has(it, Quorum::Write))
+        };
+        // Most turns bring nothing for hundreds that wait for the same round of noting.
+        if has_map && self.answers.decided.iter().all(waits_on) {
+            return;
+        }
         for mut it in std::mem::take(&mut self.answers.decided) {
             if matches!(it.awaits, Awaited::Drives(it) if self.noting.has(it, Quorum::Write)) {
                 it.awaits = Awaited::Managers(self.testimonies.call_for(now));
             }
             let response = match it.awaits {
                 Awaited::Managers(since) if has_map && self.do_most_managers_follow(it.revision, since) => {
-                    Ok(it.response)
+                    Ok(*it.response)
                 }
                 _ if has_map && now < it.deadline => {
                     self.answers.decided.push_back(it);

@@ -26,6 +26,13 @@ impl Attention {
         Some(focus)
     }
 
+    /// The report has not been checked, so the next must be for its sake too.
+    pub fn put_off(&mut self, drive: DriveId, changed: Option<&[GroupId]>) {
+        if let Some(focus) = self.take(drive, changed) {
+            self.0.insert(drive, focus);
+        }
+    }
+
     /// These copies have been checked. `owed` are the groups for which something has been ordered.
     pub fn keep(
         &mut self,

@@ -344,9 +344,13 @@ impl Manager {
         quorum::tallies(self.view(now), |drive| confirming.contains_key(&drive)).collect()
     }
 
-    /// A map without groups needs none, or no blank drive could enrol in it.
+    /// A map without groups needs none, or no blank drive could enrol in it. But a mark shows that the cluster
+    /// has had groups, whose drives are then the ones to ask.
     fn has_heard_a_read_quorum(&self, now: Time) -> bool {
-        self.map.groups.is_empty() || self.tallies(now).iter().all(|it| it.is(Quorum::Read))
+        match self.map.groups.is_empty() {
+            true => self.fleet.marks.is_empty(),
+            false => self.tallies(now).iter().all(|it| it.is(Quorum::Read)),
+        }
     }
 
     /// Why the mirror is not known to be current, when it is not.

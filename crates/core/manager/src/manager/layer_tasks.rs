@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::{Grant, ShardId};
+use holdfast_map::{Grant, Route, ShardId, Site};
 use holdfast_wire::control::{CopyReport, Cover, DriveReport, LayerMerge, LayerTask};
 
 use super::{Job, Manager};
@@ -65,13 +65,26 @@ impl Manager {
                 }
                 if let Some(LayerMerge::Merge(merged)) =
                     layer_task.merge.as_ref().filter(|_| may_wait)
-                    && let Some(volume) = self.map.volumes.get(&layer_task.volume)
+                    && let Some(volume) = self.map.volume_with_body(layer_task.volume)
                 {
                     let readers = layers::covering(volume, merged);
                     orders.covers.insert((group, Cover { readers, layer_task }));
                 }
             }
         }
+    }
+
+    /// The primaries that these tasks carry from.
+    pub(super) fn sources_for(
+        &self,
+        tasks: &BTreeSet<(GroupId, LayerTask)>,
+    ) -> Vec<(GroupId, Site)> {
+        let carries = tasks.iter().filter_map(|(group, task)| Some((*group, task.carry.as_ref()?)));
+        let sources = BTreeSet::from_iter(
+            carries.flat_map(|(group, it)| it.sources_of(group).map(|it| it.1)),
+        );
+        let primary = |route: Route| Some((route.record.id, *route.site(route.record.primary)?));
+        self.map.routes(sources).into_iter().filter_map(primary).collect()
     }
 
     pub(super) fn push_layer_task(&mut self, group: GroupId, layer_task: LayerTask) {
@@ -87,9 +100,8 @@ impl Manager {
     /// refuse the snapshot's readers for ever, and their lane reports it as lost.
     pub(super) fn seal_again(&mut self, grants: &[Grant], lost: &BTreeSet<GroupId>) {
         for source in grants.iter().flat_map(|grant| &grant.backing.sources) {
-            let Some(task) = self.map.volumes.get(&source.volume).map(layers::fence_task) else {
-                continue;
-            };
+            let Some(volume) = self.map.volume_with_body(source.volume) else { continue };
+            let task = layers::fence_task(volume, source.volume);
             for &group in source.groups.iter().filter(|group| lost.contains(group)) {
                 self.push_layer_task(group, task.clone());
             }
@@ -103,7 +115,11 @@ impl Manager {
         layer_task: LayerTask,
     ) {
         let volume = layer_task.volume;
-        if self.map.volumes.get(&volume).is_some_and(|it| layers::fence_task(it) == layer_task) {
+        if self
+            .map
+            .volume_with_body(volume)
+            .is_some_and(|it| layers::fence_task(it, volume) == layer_task)
+        {
             self.reconciliations.note_answer(group, volume);
         }
         let under_way = self.layer_tasks_done.contains_key(&volume);

@@ -79,8 +79,8 @@ impl LeftoverChecks {
         if !clone.spec.groups.iter().all(|it| may_merge(view, it)) {
             return None;
         }
-        let key = (clone.spec.id, None);
-        let sources = clone.history.parents.iter().flat_map(|it| it.groups.clone()).collect();
+        let key = (clone.spec.body_id(), None);
+        let sources = view.map.parents_of(clone).into_iter().flat_map(|it| it.groups).collect();
         let mut reading = before.remove(&key).unwrap_or_else(|| Reading::at(view.now));
         let is_read = self.read(view, &mut reading, &sources);
         self.readings.insert(key, reading);
@@ -101,12 +101,13 @@ impl LeftoverChecks {
     ) -> Option<VolumeRecord> {
         let left =
             &clone.history.merging.as_ref().filter(|it| drops_copies(&it.layer_task))?.groups;
-        let (id, has_suffered) = (clone.spec.id, !affected::losses(view.map, clone).is_empty());
+        let (id, has_suffered) =
+            (clone.spec.body_id(), !affected::losses(view.map, clone).is_empty());
         // The verifications of the first reading may still count.
         let begins = before.get(&(id, None)).map_or(view.now, |it| it.begins);
         let mut needed = 0;
         for (stripe, &group) in (0..).zip(&clone.spec.groups).filter(|it| left.contains(it.1)) {
-            let sources = sources_of(clone, stripe);
+            let sources = sources_of(view.map, clone, stripe);
             if has_suffered
                 || sources.iter().any(|it| said(view, it).is_some_and(|it| it.is_damaged))
             {
@@ -156,9 +157,9 @@ impl Reading {
 }
 
 /// The parents' groups that have the objects of one of the clone's.
-fn sources_of(clone: &VolumeRecord, stripe: u32) -> BTreeSet<GroupId> {
+fn sources_of(map: &crate::mirror::Mirror, clone: &VolumeRecord, stripe: u32) -> BTreeSet<GroupId> {
     let objects = (stripe..).step_by(clone.spec.groups.len());
-    (clone.history.parents.iter())
+    (map.parents_of(clone).iter())
         .flat_map(|it| objects.clone().take(it.groups.len()).map(|index| it.group_of(index)))
         .collect()
 }

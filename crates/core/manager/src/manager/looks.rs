@@ -228,14 +228,19 @@ impl Manager {
             let circumstances = self.circumstances(now, is_current && self.session.has_map());
             (since, circumstances, alike.iter().map(|it| it.2).collect())
         });
-        let statuses = statuses.collect();
+        let statuses = Vec::from_iter(statuses);
         let figures = self.looks.figures.begin().map(|()| {
             (self.circumstances(now, self.session.is_usable(now)), self.chronicle.rebuild())
         });
+        let mut fleet = self.fleet.clone();
+        // Each pool has a survey of its own. Only a diagnosis reads these, and every report would have to copy them.
+        if statuses.is_empty() && figures.is_none() {
+            (fleet.ledger, fleet.sightings, fleet.marks) = Default::default();
+        }
         Some(Look {
             now,
             map: self.map.clone(),
-            fleet: self.fleet.clone(),
+            fleet,
             config: self.config.clone(),
             statuses,
             figures,

@@ -57,17 +57,21 @@ impl Manager {
         let of = (group.history_from, group.primary);
         if self.reconciliations.0.get(&id).is_none_or(|it| it.of != of) {
             let is_lost = |volume: &VolumeId| group.loss_of(*volume).is_some();
-            let live = map.volumes_in(id).filter(is_lost);
+            let live = map.bodies_in(id).filter(is_lost);
             let deleted = group.lost.iter().flat_map(|_| map.deleted_from(id)).filter(is_lost);
             let unanswered = live.chain(deleted).collect();
             self.reconciliations.0.insert(id, Reconciliation { of, unanswered });
         }
         let unanswered = &mut self.reconciliations.0.get_mut(&id).expect("just seen").unanswered;
         // Live volumes go first, since guests may be waiting for those.
-        let live = unanswered.iter().filter_map(|it| map.volumes.get(it)).take(VOLUMES_AT_ONCE);
-        orders.layer_tasks.extend(live.map(|it| (id, layers::fence_task(it))));
-        unanswered.retain(|&it| map.volumes.contains_key(&it) || map.is_listed_as_deleted(it));
-        let deleted = unanswered.iter().rev().filter(|it| !map.volumes.contains_key(it));
+        let owner = |body| {
+            map.volume_with_body(body).filter(|it| it.being_erased().is_none_or(|it| it.id != body))
+        };
+        let live =
+            unanswered.iter().filter_map(|&body| Some(layers::fence_task(owner(body)?, body)));
+        orders.layer_tasks.extend(live.take(VOLUMES_AT_ONCE).map(|it| (id, it)));
+        unanswered.retain(|&it| owner(it).is_some() || map.is_listed_as_deleted(it));
+        let deleted = unanswered.iter().rev().filter(|&&it| owner(it).is_none());
         orders.purges.extend(deleted.take(VOLUMES_AT_ONCE).map(|&it| (id, it)));
     }
 }

@@ -14,6 +14,7 @@ use super::attention::{self, Focus};
 use super::doubts::Evidence;
 use super::quotas::Topic;
 use super::{Job, Manager, PendingOrders};
+use crate::COPIES;
 use crate::decide::{attachments, clones, erasure, layers};
 use crate::door::{self, Vetted};
 
@@ -31,7 +32,19 @@ impl Manager {
         !is_earlier
     }
 
-    pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, mut report: Report) {
+    /// For a report whose successor has already arrived. Its copies are checked with that one's, so the further a
+    /// manager falls behind, the less each report costs it.
+    pub fn handle_superseded_report(&mut self, now: Time, shard: ShardId, report: Report) {
+        if !self.turns_away(Endpoint::Shard(shard)) {
+            self.take_report(now, shard, report, true);
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, report: Report) {
+        self.take_report(now, shard, report, false);
+    }
+
+    fn take_report(&mut self, now: Time, shard: ShardId, mut report: Report, is_superseded: bool) {
         for bay in &mut report.drives {
             bay.copies.sort_unstable_by_key(|copy| copy.group);
         }
@@ -49,7 +62,12 @@ impl Manager {
         let Some(report) = self.fleet.hear_shard(now, shard, report) else {
             return self.send(Endpoint::Shard(shard), Message::ping(now));
         };
-        if self.session.has_map() {
+        if is_superseded {
+            for (position, bay) in report.drives.iter().enumerate() {
+                let changed = changed.as_ref().map(|it| &it[position][..]);
+                bay.drive.into_iter().for_each(|drive| self.attention.put_off(drive, changed));
+            }
+        } else if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut is_behind = false;
             for (position, bay) in report.drives.iter().enumerate() {
@@ -197,10 +215,14 @@ impl Manager {
 
     /// Any copy's report may be the last that a surplus one was waiting for.
     fn verify_for_surplus(&mut self, now: Time, reporter: DriveId, group: GroupId) {
-        if let Some(group) = self.map.groups.get(&group)
-            && (group.members.iter().map(|it| it.drive).chain([reporter]))
-                .any(|drive| erasure::awaits_verification(self.view(now), group, drive))
-        {
+        let Some(group) = self.map.groups.get(&group) else { return };
+        // When a rack is out, a fifth of all reports are of groups that can spare no member.
+        let can_spare_one = group.counted().count() >= COPIES;
+        let members = group.members.iter().map(|it| it.drive).filter(|&it| {
+            can_spare_one || erasure::is_new_copy_with_a_delta(self.view(now), group, it)
+        });
+        let mut drives = members.chain(group.member(reporter).is_none().then_some(reporter));
+        if drives.any(|drive| erasure::awaits_verification(self.view(now), group, drive)) {
             self.order_verification(group.id);
         }
     }
@@ -250,7 +272,7 @@ impl Manager {
         if !self.check_receipt(now, lane, report.receipt) {
             return;
         }
-        let lost = &report.lost_groups;
+        let lost = self.searches.unanswered(now, &self.map, lane, &report.lost_groups);
         let proposal = |volume: &VolumeReport| {
             let (start, revision, serial) = (report.start, report.revision, volume.serial);
             Some(attachments::Proposal { lane, start, revision, serial, step: volume.step? })
@@ -258,10 +280,11 @@ impl Manager {
         // Fresh grants let a lane show that it is still running.
         let is_doubted =
             report.volumes.values().filter_map(proposal).any(|it| it.may_be_outlived(&self.map));
-        if (report.revision < self.map.grants_changed(lane) || !lost.is_empty() || is_doubted)
+        let changed_at = self.map.grants_changed(lane).max(self.rekeyed_at());
+        if (report.revision < changed_at || !lost.is_empty() || is_doubted)
             && self.quotas.may_ask_for_grants(now, lane.gateway, lost.len())
         {
-            self.grant(now, lane, lost.clone());
+            self.grant(now, lane, lost);
         }
         for (&id, volume) in &report.volumes {
             let step = proposal(volume).filter(|_| self.map.is_granted(lane, id));
@@ -279,6 +302,7 @@ impl Manager {
             );
         }
         self.newcomers.hear(now, lane.gateway);
+        self.slow_commits.hear(now, &report.traffic.slow_commits);
         if self.fleet.hear_lane(now, &self.map, lane, report).is_none() {
             self.send(Endpoint::Lane(lane), Message::ping(now));
         }

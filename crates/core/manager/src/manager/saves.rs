@@ -115,6 +115,10 @@ impl Manager {
     }
 
     pub(super) fn handle_saved(&mut self, now: Time, Saved { group, subject, version, .. }: Saved) {
+        let subject = match subject {
+            Subject::Volume(body) => Subject::Volume(self.map.owner_of(body)),
+            other => other,
+        };
         let save = self.saves.under_way.get_mut(&subject).filter(|it| it.version == version);
         let Some(save) = save.filter(|save| !save.is_saved()) else { return };
         save.saved_in.insert(group);
@@ -262,9 +266,11 @@ impl Manager {
             "a map without this entry could be confirmed"
         );
         let view = self.view(now);
-        let mut groups: Vec<_> = groups.iter().filter_map(|id| self.map.groups.get(id)).collect();
-        groups.sort_by_cached_key(|group| !view.is_serving(group));
-        groups.truncate(SAVED_IN + save.rounds * GROUPS_ADDED_EACH_ROUND);
+        let all = groups.iter().filter_map(|id| self.map.groups.get(id));
+        let (serving, others) =
+            (all.clone().filter(|it| view.is_serving(it)), all.filter(|it| !view.is_serving(it)));
+        let count = SAVED_IN + save.rounds * GROUPS_ADDED_EACH_ROUND;
+        let groups = Vec::from_iter(serving.chain(others).take(count));
         for group in groups.into_iter().filter(|group| !save.saved_in.contains(&group.id)) {
             let Some(primary) = self.map.drives.get(&group.primary) else { continue };
             let orders = self.orders.entry(primary.shard).or_default();

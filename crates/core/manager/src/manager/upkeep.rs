@@ -341,6 +341,7 @@ impl Manager {
             Need::Drain(_) if pace.room() == 0 => {}
             Need::Drain(groups) => return Some(begin_moves(&self.map, groups)),
             Need::Even(_) if is_paused => upkeep.survey_at = now + rest,
+            Need::Even(_) if self.fleet.limps.defers_balancing(now) => upkeep.uneven_since = None,
             Need::Even(groups) => {
                 let since = *upkeep.uneven_since.get_or_insert(now);
                 let is_due = now - since >= self.config.balance_after && pace.allows_tidying();

@@ -114,7 +114,7 @@ impl Recovered {
             doubts
                 .push(format!("Every copy of the catalog of {} is damaged.", names(&self.damaged)));
         }
-        let unsure = self.volumes().filter(|volume| self.may_lack_a_change(&volume.spec.groups));
+        let unsure = self.volumes().filter(|volume| self.may_lack_a_change_of(volume));
         let unsure: Vec<_> = unsure.map(|volume| &volume.spec.name).collect();
         if !unsure.is_empty() {
             doubts.push(format!("A later change to {} may be missing.", some("volume", &unsure)));

@@ -21,7 +21,7 @@ impl Recovered {
             let behind = members
                 .iter()
                 .filter_map(|&(id, top)| self.volume(id).filter(|it| it.spec.layer <= top));
-            match behind.map(|it| self.may_lack_a_change(&it.spec.groups)).min() {
+            match behind.map(|it| self.may_lack_a_change_of(it)).min() {
                 None => {}
                 Some(false) if snapshot.top() >= volume.history.sealed_below => {
                     let mut without = volume.clone();

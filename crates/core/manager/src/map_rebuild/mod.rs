@@ -16,6 +16,7 @@ mod findings;
 mod groups;
 mod histories;
 mod joints;
+mod moved;
 mod recovery;
 mod refill;
 mod returns;

@@ -10,24 +10,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, MapVersion, PoolId, RackId, ServerId, ShardId, Site, Source};
+use holdfast_map::{
+    Body, BodyRef, GroupRecord, MapVersion, PoolId, RackId, ServerId, ShardId, Site, Source,
+};
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::control::PostedDeletes;
 use holdfast_wire::peer::Holder;
 
 use super::findings::shortened;
 use super::groups::{FoundGroup, FoundGroups, UNKNOWN_DRIVES};
-use super::returns;
 use super::survey::Survey;
+use super::{moved, returns};
 use crate::LONGEST_NAME;
-use crate::decide::{attachments, layers};
+use crate::decide::{attachments, layers, moves};
 use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    Deleted, DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, Notices, PoolRecord,
-    PurgeRecord, REBUILD_MARGIN, Record, Scope, SnapshotId, VolumeRecord, find_unsound, quorum,
-    read_entry,
+    Deleted, DriveRecord, Electorate, GivenUp, Intent, Key, LaneStart, MOST_COUNTED, Notices,
+    PoolRecord, PurgeRecord, REBUILD_MARGIN, Record, Scope, SnapshotId, Stage, VolumeRecord,
+    find_unsound, quorum, read_entry,
 };
 
 /// More than can have been committed to etcd without any drive noting them.
@@ -84,6 +86,7 @@ impl Recovered {
         it.take_groups(view);
         it.take_pools();
         it.leave_out_partial_joints();
+        it.leave_out_volumes_that_may_have_turned();
         it.note_doubtful_volumes();
         it.take_electorate();
         it.drop_stray_notices();
@@ -206,11 +209,15 @@ impl Recovered {
     }
 
     fn take_entries(&mut self, survey: &mut Survey) {
-        for (subject, entries) in std::mem::take(&mut survey.entries) {
-            let entry = entries[0].clone();
-            self.highest_revision = self.highest_revision.max(entry.version);
+        for (&subject, entries) in &survey.entries {
+            self.highest_revision = self.highest_revision.max(entries[0].version);
             if let Subject::Volume(id) = subject {
                 self.last_volume = self.last_volume.max(id);
+            }
+        }
+        for (subject, entries) in moved::by_volume(std::mem::take(&mut survey.entries)) {
+            let entry = entries[0].clone();
+            if let Subject::Volume(id) = subject {
                 self.entries.insert(id, entries);
             }
             match read_entry(&entry) {
@@ -288,7 +295,7 @@ impl Recovered {
         for record in found.into_iter().rev() {
             let (id, mut purge) = match record {
                 Record::Volume(volume) if !self.is_deleted(&volume, &fences, &cloned) => {
-                    orphans.remove(&volume.spec.id);
+                    self.claim(volume.bodies(), &mut orphans);
                     self.take_volume(*volume, &fences, &cloned, &mut names);
                     continue;
                 }
@@ -296,8 +303,13 @@ impl Recovered {
                 Record::Purge(id, purge) => (id, purge),
                 _ => continue,
             };
-            orphans.remove(&id);
-            purge.groups.retain(|&group| !fences.has_purged(group, id));
+            self.claim(purge.bodies(id), &mut orphans);
+            let body = purge.body_id(id);
+            purge.groups.retain(|&group| !fences.has_purged(group, body));
+            for Body { id, groups } in purge.first.iter_mut() {
+                groups.retain(|&group| !fences.has_purged(group, *id));
+            }
+            purge.first.take_if(|it| it.groups.is_empty());
             if !purge.groups.is_empty() {
                 self.put(Record::Purge(id, purge));
             }
@@ -319,6 +331,22 @@ impl Recovered {
         }));
     }
 
+    fn claim<'a>(
+        &mut self,
+        bodies: impl Iterator<Item = BodyRef<'a>>,
+        orphans: &mut BTreeMap<VolumeId, Reached>,
+    ) {
+        for (id, _) in bodies {
+            orphans.remove(&id);
+            self.last_volume = self.last_volume.max(id);
+        }
+    }
+
+    fn is_erased(&self, fences: &Fences, (id, groups): BodyRef) -> bool {
+        groups.iter().any(|&group| fences.has_purged(group, id)) || self.is_remembered(id)
+    }
+
+    /// A move erases one of two bodies, so only the loss of both shows a delete.
     fn is_deleted(
         &self,
         volume: &VolumeRecord,
@@ -326,16 +354,23 @@ impl Recovered {
         cloned: &BTreeSet<SnapshotId>,
     ) -> bool {
         let older = &self.entries[&volume.spec.id][1..];
-        fences.is_deleted(volume)
-            || self.is_listed_as_deleted(volume.spec.id)
+        volume.spec.all_bodies().all(|it| self.is_erased(fences, it))
+            || self.is_posted(volume.spec.id)
             || returns::was_deleted(volume, older, cloned)
     }
 
     fn is_listed_as_deleted(&self, id: VolumeId) -> bool {
-        let share = self.records.get(&Key::Deleted(Deleted::share_of(id)));
+        self.is_remembered(id) || self.is_posted(id)
+    }
+
+    fn is_remembered(&self, body: VolumeId) -> bool {
+        let share = self.records.get(&Key::Deleted(Deleted::share_of(body)));
+        matches!(share, Some(Record::Deleted(_, all)) if all.iter().any(|it| it.volume == body))
+    }
+
+    fn is_posted(&self, id: VolumeId) -> bool {
         let posted = self.records.get(&Key::PostedDeletes);
-        matches!(share, Some(Record::Deleted(_, all)) if all.iter().any(|it| it.volume == id))
-            || matches!(posted, Some(Record::PostedDeletes(it)) if it.volumes.contains(&id))
+        matches!(posted, Some(Record::PostedDeletes(it)) if it.volumes.contains(&id))
     }
 
     /// A map that lacked the clone let its snapshot be deleted, and those layers now hold later writes.
@@ -352,9 +387,9 @@ impl Recovered {
         };
         let clones = self.volumes().filter(|it| !it.history.copied);
         let clones = clones.filter(|it| it.history.parents.iter().any(is_deleted));
-        for (id, name) in Vec::from_iter(clones.map(|it| (it.spec.id, it.spec.name.clone()))) {
-            self.records.remove(&Key::Volume(id));
-            self.leave_unclaimed(id);
+        for clone in Vec::from_iter(clones.cloned()) {
+            let (id, name) = (clone.spec.id, &clone.spec.name);
+            self.leave_out(&clone);
             self.losses.push(format!(
                 "The clone {name} ({id}) reads from a snapshot that has been deleted. It is left out, \
                  because it would read other data; what was written to it stays on the drives."
@@ -372,13 +407,38 @@ impl Recovered {
         groups.iter().filter(is_unread).count() >= quorum(groups.len())
     }
 
+    pub(super) fn may_lack_a_change_of(&self, volume: &VolumeRecord) -> bool {
+        volume.spec.homes().any(|(_, groups)| self.may_lack_a_change(groups))
+    }
+
+    /// The record that follows is saved only in the new body, where the guest then writes.
+    fn leave_out_volumes_that_may_have_turned(&mut self) {
+        let may_have_turned = |it: &&VolumeRecord| {
+            it.moving().is_some_and(|it| it.stage == Stage::Turning)
+                && it.other_body().is_some_and(|it| self.may_lack_a_change(&it.groups))
+        };
+        for volume in Vec::from_iter(self.volumes().filter(may_have_turned).cloned()) {
+            self.leave_out(&volume);
+            self.losses.push(format!(
+                "Volume {} ({}) was moving, and may have gone on in groups that could not be read. It is \
+                 left out until the map is rebuilt with those; its data stays on the drives.",
+                volume.spec.name, volume.spec.id
+            ));
+        }
+    }
+
+    fn leave_out(&mut self, volume: &VolumeRecord) {
+        self.records.remove(&Key::Volume(volume.spec.id));
+        volume.bodies().for_each(|(id, _)| self.leave_unclaimed(id));
+    }
+
     fn note_doubtful_volumes(&mut self) {
         let before = self.highest_revision.saturating_add(REBUILD_MARGIN);
         let is_settled = self.still_unsurveyed().is_empty();
         let mut records = std::mem::take(&mut self.records);
         for record in records.values_mut() {
             let Record::Volume(volume) = record else { continue };
-            match self.may_lack_a_change(&volume.spec.groups) {
+            match self.may_lack_a_change_of(volume) {
                 true => returns::doubt(volume, self.entries[&volume.spec.id][0].version, before),
                 false if is_settled => volume.doubts.clear(),
                 false => {}
@@ -419,7 +479,16 @@ impl Recovered {
         names: &mut BTreeSet<String>,
     ) {
         let (id, name) = (volume.spec.id, volume.spec.name.clone());
-        let fits = |it: &VolumeRecord| fences.live.get(&id).is_none_or(|at| !at.is_beyond(it));
+        let erased = BTreeSet::from_iter(
+            volume.bodies().filter(|&it| self.is_erased(fences, it)).map(|it| it.0),
+        );
+        let fits = |it: &VolumeRecord| {
+            it.spec.homes().all(|(body, _)| !erased.contains(&body))
+                && it
+                    .spec
+                    .all_bodies()
+                    .all(|(body, _)| fences.live.get(&body).is_none_or(|at| !at.is_beyond(it)))
+        };
         let exports = volume.history.exports().map(|(_, export, _)| export);
         self.last_volume = exports.fold(self.last_volume, VolumeId::max);
         if !returns::take_missed(&mut volume, &self.entries[&id][1..], cloned, fits)
@@ -432,8 +501,9 @@ impl Recovered {
         }
         if !fits(&volume) {
             // Versions from two maps say nothing about which of them the guest's data followed.
-            let Some(older) = self.older_records(id).find(fits) else {
-                self.leave_unclaimed(id);
+            let is_as_moved = |it: &VolumeRecord| it.spec.bodies == volume.spec.bodies;
+            let Some(older) = self.older_records(id).filter(is_as_moved).find(fits) else {
+                self.leave_out(&volume);
                 return self.losses.push(format!(
                     "Volume {name} ({id}) has changed since the newest record of it that was found. It \
                      is left out, because it might read as it did before; its data stays on the drives."
@@ -446,9 +516,18 @@ impl Recovered {
             ));
         }
         // A forced detach does not wait to be saved, and the groups may have obeyed it all the same.
-        let has_ended = fences.live.get(&id).is_some_and(|it| it.ended >= volume.generation);
+        let is_ended_in = |(body, _): BodyRef| {
+            fences.live.get(&body).is_some_and(|it| it.ended >= volume.generation)
+        };
+        let has_ended = volume.spec.all_bodies().any(is_ended_in);
         if volume.is_attached() && has_ended {
             volume = layers::with_tasks(Some(&volume), attachments::detached(&volume));
+        }
+        let has_lost_its_goal = volume
+            .moving()
+            .is_some_and(|it| !it.has_turned && it.given_up.is_none() && erased.contains(&it.id));
+        if has_lost_its_goal {
+            volume = moves::abandoned(&volume, GivenUp::MapWasLost);
         }
         if !names.insert(name.clone()) {
             let suffix = format!(".{id}");
@@ -501,11 +580,12 @@ impl Recovered {
                 .for_each(|site| self.note_absent_drive(view, site, *record.pool));
             self.put(Record::Group(record));
         }
-        let used = self.records.values().flat_map(|record| match record {
-            Record::Volume(volume) => &volume.spec.groups[..],
-            Record::Purge(_, purge) => &purge.groups[..],
-            _ => &[],
+        let bodies = self.records.values().flat_map(|record| match record {
+            Record::Volume(volume) => Vec::from_iter(volume.bodies()),
+            Record::Purge(id, purge) => Vec::from_iter(purge.bodies(*id)),
+            _ => Vec::new(),
         });
+        let used = bodies.flat_map(|(_, groups)| groups);
         let mut unseen: BTreeSet<_> =
             used.filter(|id| !found.groups.contains_key(id)).copied().collect();
         // If every drive is here, a hole is only a group whose founding no drive had heard of.
@@ -518,7 +598,8 @@ impl Recovered {
 
     /// For a group of which no copy was found: that of a volume's other groups, or else of most silent drives.
     fn likeliest_pool(&self, id: GroupId) -> PoolId {
-        let sharing = self.volumes().map(|it| &it.spec.groups).filter(|it| it.contains(&id));
+        let sharing =
+            self.volumes().flat_map(|it| it.bodies()).map(|it| it.1).filter(|it| it.contains(&id));
         let of_a_sibling =
             sharing.flatten().find_map(|&it| match self.records.get(&Key::Group(it))? {
                 Record::Group(group) => Some(*group.pool),
@@ -716,9 +797,5 @@ impl<'a> Fences<'a> {
             let nearest = fences.iter().skip(above.saturating_sub(1)).take(2);
             nearest.filter_map(|(_, fence)| fence.holder.gap()).any(|gap| gap.contains(volume))
         })
-    }
-
-    fn is_deleted(&self, volume: &VolumeRecord) -> bool {
-        volume.spec.groups.iter().any(|&group| self.has_purged(group, volume.spec.id))
     }
 }

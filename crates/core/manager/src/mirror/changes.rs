@@ -59,6 +59,8 @@ pub enum Aspect {
     Flattening,
     /// Likewise.
     Errand,
+    /// A move began, or was given up.
+    Move,
     SnapshotDeleted,
     SnapshotTaken(LayerId),
     ExportBegun(LayerId),
@@ -156,6 +158,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
     let (before, after) = (live(old), live(new));
     let is_deleted =
         |it: &Snapshot| new.history.snapshot_at(it.top()).is_none_or(|now| now.name != it.name);
+    let course = |it: &VolumeRecord| it.history.last_move.as_ref().map(|it| (it.id, it.given_up));
     let mut aspects = vec![
         (Aspect::Created, old.spec.name != new.spec.name),
         (Aspect::Substance, !is_harmless(old, new)),
@@ -169,6 +172,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
         (Aspect::Tenancy, old.tenancy != new.tenancy || old.spec.serial != new.spec.serial),
         (Aspect::Flattening, old.history.flattening != new.history.flattening),
         (Aspect::Errand, old.errand != new.errand),
+        (Aspect::Move, course(old) != course(new)),
         (Aspect::SnapshotDeleted, old.history.snapshots.iter().any(is_deleted)),
     ];
     for snapshot in &new.history.snapshots {

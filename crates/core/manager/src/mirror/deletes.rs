@@ -68,6 +68,11 @@ impl Mirror {
         share.is_some_and(|all| all.iter().any(|it| it.volume == volume))
     }
 
+    /// A share that has dropped one stays full.
+    pub fn may_have_forgotten_a_delete(&self) -> bool {
+        self.deleted.values().any(|share| share.len() >= KEPT_IN_EACH)
+    }
+
     /// It changes nothing if the volume is listed already.
     pub fn remember_delete(&self, deleted: Deleted) -> Edit {
         if self.is_listed_as_deleted(deleted.volume) {

@@ -56,6 +56,7 @@ impl VolumeRecord {
     pub fn may_have_a_job(&self) -> bool {
         let history = &self.history;
         self.errand.is_some()
+            || self.moving().is_some()
             || history.flattening
             || history.merging.is_some()
             || history.leftovers != super::Leftovers::None

@@ -6,17 +6,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::UnknownVersion;
-use holdfast_map::{GroupRecord, LaneId, MapVersion, PoolId};
+use holdfast_map::{Body, GroupRecord, LaneId, MapVersion, PoolId};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::LayerTask;
 
 use super::changes::Changes;
 use super::layout::{PageNames, Parts, locate};
+use super::moves::owners_in;
 use super::orphans::OrphanList;
+use super::provisions::Share;
 use super::records::{UNFINISHED, VERSIONS};
 use super::{
     DriveRecord, GatewayRecord, Key, Leftovers, Mirror, ProjectRecord, Record, VolumeRecord,
-    is_elective,
+    is_elective, stripes_of,
 };
 use crate::etcd::{Change, Entry, Revision};
 
@@ -189,6 +191,7 @@ impl Mirror {
                 self.insert(record, modified);
             }
         }
+        self.settle_shares();
         Ok(())
     }
 
@@ -206,9 +209,8 @@ impl Mirror {
             }
             Key::Purge(id) => {
                 let purge = self.purges.remove(&id).unwrap_or_default();
-                for group in purge.groups {
-                    self.purges_by_group.remove(&(group, id));
-                }
+                stripes_of(purge.bodies(id)).for_each(|it| _ = self.purges_by_group.remove(&it));
+                owners_in(key, purge.bodies(id)).for_each(|it| _ = self.owners.remove(&it));
                 for parent in purge.parents {
                     self.readers_by_snapshot.remove(&(parent, id));
                 }
@@ -229,8 +231,9 @@ impl Mirror {
             Record::Gateway(gateway) => self.insert_gateway(gateway),
             Record::Volume(volume) => self.insert_volume(*volume, revision),
             Record::Purge(id, purge) => {
-                self.news.stirred.extend(&purge.groups);
-                self.purges_by_group.extend(purge.groups.iter().map(|&group| (group, id)));
+                self.news.stirred.extend(stripes_of(purge.bodies(id)).map(|it| it.0));
+                self.purges_by_group.extend(stripes_of(purge.bodies(id)));
+                self.owners.extend(owners_in(Key::Purge(id), purge.bodies(id)));
                 self.readers_by_snapshot.extend(purge.parents.iter().map(|&parent| (parent, id)));
                 self.purges.insert(id, purge);
             }
@@ -269,6 +272,7 @@ impl Mirror {
     }
 
     fn insert_drive(&mut self, id: DriveId, drive: DriveRecord) {
+        self.drives_changed_at = self.drives_changed_at.max(self.modified(Key::Drive(id)));
         let (moves, pool) = (drive.moves, *drive.pool);
         let (from, old_pool) = (self.server_of(id), self.pool_of_drive(id));
         if old_pool != Some(pool) {
@@ -301,6 +305,10 @@ impl Mirror {
         }
         self.permits_from = self.permits_from.max(group.permits_from());
         self.placements.change_group(old, &group);
+        let drives = |it: &GroupRecord| Vec::from_iter(it.members.iter().map(|it| it.drive));
+        if old.is_none_or(|old| drives(old) != drives(&group)) {
+            self.provisions.change_members(old, &group);
+        }
         let old_pool = old.map(|it| *it.pool);
         if old_pool != Some(*group.pool) {
             self.pools.move_group(id, old_pool, *group.pool);
@@ -364,17 +372,26 @@ impl Mirror {
         self.trash.extend(volume.trash_ids());
         self.errands.extend(volume.errand.as_ref().map(|_| id));
         self.with_jobs.extend(volume.may_have_a_job().then_some(id));
-        let pool = self.pool_of(&volume);
-        self.accounts.enter(&volume, pool);
+        self.moving.extend(volume.moving().map(|_| id));
+        self.owners.extend(owners_in(Key::Volume(id), volume.bodies()));
+        for stripe in stripes_of(volume.being_erased().map(Body::as_ref).into_iter()) {
+            self.erasures_by_group.insert(stripe);
+            self.news.stirred.insert(stripe.0);
+        }
+        let pools = self.pools_charged_for(&volume);
+        self.accounts.enter(&volume, pools);
         self.volumes_by_birth.extend(volume.births().map(|it| (it, id)));
         self.volumes.insert(id, volume);
     }
 
     fn remove_volume(&mut self, id: VolumeId) {
         let Some(volume) = self.volumes.remove(&id) else { return };
-        for &group in &volume.spec.groups {
+        for (group, body) in stripes_of(volume.bodies()) {
             self.layer_tasks_by_group.remove(&(group, id));
+            self.erasures_by_group.remove(&(group, body));
         }
+        owners_in(Key::Volume(id), volume.bodies()).for_each(|it| _ = self.owners.remove(&it));
+        self.moving.remove(&id);
         self.page_names.remove(&id);
         self.errands.remove(&id);
         self.with_jobs.remove(&id);
@@ -435,19 +452,27 @@ impl Mirror {
 
     /// The volume is about to become `new`. Most changes leave its share of its groups as it was.
     fn restripe(&mut self, id: VolumeId, new: Option<&VolumeRecord>) {
-        let stripes =
-            |volume: &VolumeRecord| (volume.spec.groups.clone(), volume.spec.share_bytes());
-        let [old, new] = [self.volumes.get(&id), new].map(|it| it.map(stripes).unwrap_or_default());
+        let shares = |volume: &VolumeRecord| {
+            let kept = volume
+                .bodies()
+                .filter(|it| volume.being_erased().is_none_or(|erased| erased.id != it.0));
+            let shares = kept.flat_map(|(body, groups)| {
+                let share = volume.spec.size_bytes / groups.len().max(1) as u64;
+                groups.iter().map(move |&group| (group, body, share))
+            });
+            Vec::from_iter(shares)
+        };
+        let [old, new] = [self.volumes.get(&id), new].map(|it| it.map(shares).unwrap_or_default());
         if old == new {
             return;
         }
-        for group in old.0 {
-            self.provisions.remove(group, old.1);
-            self.volumes_by_group.remove(&(group, id));
+        for (group, body, share) in old {
+            self.share_changes.push((group, Share::Removed(share)));
+            self.volumes_by_group.remove(&(group, body));
         }
-        for group in new.0 {
-            self.provisions.add(group, new.1);
-            self.volumes_by_group.insert((group, id));
+        for (group, body, share) in new {
+            self.share_changes.push((group, Share::Added(share)));
+            self.volumes_by_group.insert((group, body));
         }
     }
 }

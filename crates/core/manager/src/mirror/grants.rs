@@ -82,11 +82,11 @@ impl Mirror {
 
     fn attachment(&self, volume: &VolumeRecord, lane: LaneId) -> Option<Grant> {
         let visiting = Some(self.lane_of(volume)?).filter(|&holder| holder != lane);
-        let History { parents, copied, copies_since, .. } = &volume.history;
+        let History { copied, copies_since, .. } = &volume.history;
         let (sources, flatten) = if *copied {
             (Vec::new(), false)
         } else {
-            (parents.clone(), volume.history.may_copy())
+            (self.parents_of(volume), volume.history.may_copy())
         };
         let backing = Backing {
             sources,
@@ -94,6 +94,8 @@ impl Mirror {
             copies_since: *copies_since,
             baselines: Vec::new(),
             joint: volume.history.open_joint(),
+            key_edition: Default::default(),
+            origin: None.into(),
         };
         Some(Grant {
             volume: volume.spec.clone(),
@@ -109,7 +111,7 @@ impl Mirror {
         let snapshot = volume.history.exported_as(id)?;
         let shaped = |source: Source| {
             let shape = self.volumes.get(&source.volume)?.history.shape;
-            Some(Source { shape, ..source })
+            Some(Source { shape, ..self.locate(&source) })
         };
         let sources = volume.sources(snapshot).map(shaped).collect::<Option<_>>()?;
         let baselines = baselines(&volume.history, snapshot, baselines_bytes);
@@ -125,8 +127,10 @@ impl Mirror {
             limits: Default::default(),
             serial: serial.into(),
             reconnected_at_bytes: 0.into(),
+            bodies: Default::default(),
         };
-        let backing = Backing { sources, baselines, ..Backing::default() };
+        let origin = volume.spec.bodies.main.map(|_| volume.spec.id).into();
+        let backing = Backing { sources, baselines, origin, ..Backing::default() };
         let attachment = AttachmentId::of_export(id, volume.spec.id, snapshot.top());
         let (visiting, attachments) = (None, Attachments::default());
         Some(Grant { volume: spec, generation: 1, backing, attachment, visiting, attachments })
@@ -148,7 +152,7 @@ fn baselines(history: &History, own: &Snapshot, mut room_bytes: usize) -> Vec<Ba
 }
 
 impl VolumeRecord {
-    /// All that a reader of the snapshot looks at, nearest first.
+    /// All that a reader of the snapshot looks at, nearest first. See [`Mirror::locate`].
     pub fn sources(&self, snapshot: &Snapshot) -> impl Iterator<Item = Source> {
         let own = Source {
             volume: self.spec.id,

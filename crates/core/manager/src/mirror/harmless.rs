@@ -32,6 +32,7 @@ fn with_upkeep_of(new: &VolumeRecord, old: &VolumeRecord) -> VolumeRecord {
     let (mut same, new) = (old.clone(), new.clone());
     same.attachments = new.attachments;
     (same.spec.layer, same.spec.below) = (new.spec.layer, new.spec.below);
+    (same.spec.groups, same.spec.bodies) = (new.spec.groups, new.spec.bodies);
     same.spec.limits = new.spec.limits;
     same.history = History {
         snapshots: new.history.snapshots,
@@ -48,6 +49,7 @@ fn with_upkeep_of(new: &VolumeRecord, old: &VolumeRecord) -> VolumeRecord {
         leftovers: new.history.leftovers,
         copies_since: new.history.copies_since,
         copied_losses: new.history.copied_losses,
+        last_move: new.history.last_move,
         ..same.history
     };
     same

@@ -12,7 +12,7 @@ use holdfast_wire::control::{EndedPermits, LayerTask};
 use serde::{Deserialize, Serialize};
 
 use super::outcomes::Outcomes;
-use super::{Birth, Trashed};
+use super::{Birth, Move, Trashed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -27,7 +27,8 @@ pub struct History {
     pub ended: EndedPermits,
     /// No gateway that has the volume still needs to write beneath this.
     pub vacated_below: LayerId,
-    /// No group takes a write beneath this.
+    /// No group of the main body takes a write beneath this. It stays beneath the layers of a new body until the
+    /// move has ended, so no snapshot that is ready has two homes.
     pub sealed_below: LayerId,
     /// These two are apart so that a long merge holds up no snapshot.
     pub sealing: Option<PendingLayerTask>,
@@ -55,6 +56,7 @@ pub struct History {
     pub copied_losses: BTreeSet<(GroupId, u32)>,
     /// The accepted losses that an operator has dealt with, so that status no longer names them.
     pub dismissed_losses: BTreeSet<(GroupId, u32)>,
+    pub last_move: Since<4, Option<Box<Move>>>,
 }
 
 /// What a flattening had copied into layer 0 when it was called off.
@@ -167,7 +169,8 @@ impl History {
     }
 
     pub fn pending_tasks(&self) -> impl Iterator<Item = &PendingLayerTask> {
-        self.merging.iter().chain(&self.sealing)
+        let of_a_move = self.last_move.iter().flat_map(|it| it.sealing.iter().chain(&it.carrying));
+        self.merging.iter().chain(&self.sealing).chain(of_a_move)
     }
 
     pub fn exported_as(&self, id: VolumeId) -> Option<&Snapshot> {

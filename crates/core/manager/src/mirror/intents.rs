@@ -13,6 +13,7 @@ use holdfast_wire::catalog::{Entry, Subject};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Parts, locate};
+use super::provisions::Share;
 use super::records::{Saving, VERSIONS, decode, encode};
 use super::{Edit, Key, Mirror, PurgeRecord, Record, VolumeRecord, Write};
 use crate::etcd::{Change, Revision};
@@ -59,7 +60,9 @@ pub fn check_format(entry: &Entry) -> Result<(), UnknownVersion> {
 
 /// `None` if an entry that has passed [`check_format`] is damaged.
 pub fn read_entry(entry: &Entry) -> Option<Vec<Record>> {
-    let is_about_it = |record: &Record| record.key().subject() == Some(entry.subject);
+    let is_about_it = |record: &Record| {
+        record.filed_under().map(Subject::Volume).or(record.key().subject()) == Some(entry.subject)
+    };
     decode::<Vec<Record>>(&entry.bytes).filter(|records| records.iter().all(is_about_it))
 }
 
@@ -228,7 +231,7 @@ impl Mirror {
         let records: Vec<_> =
             writes.filter_map(|(key, changes)| self.record_after(*key, changes)).collect();
         let own = records.iter().find_map(|record| match record {
-            Record::Volume(volume) => Some((volume.spec.groups.clone(), 0)),
+            Record::Volume(volume) => Some((volume.spec.writing_body().1.to_vec(), 0)),
             Record::Purge(_, purge) => Some((purge.groups.clone(), purge.groups_purged)),
             _ => None,
         });
@@ -249,6 +252,7 @@ impl Mirror {
         }
         let (version, bytes) =
             (self.intent_version(subject)?, encode(self.active_release(), &records).into());
+        let subject = records.iter().find_map(Record::filed_under).map_or(subject, Subject::Volume);
         Some(Parcel { entry: Entry { subject, version, bytes }, groups, quorum })
     }
 
@@ -302,7 +306,8 @@ impl Mirror {
             let promised =
                 self.promised_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
             let volumes = self.volumes_in(group).chain(promised.map(|it| it.1)).map(Key::Volume);
-            volumes.chain(self.purges_in(group).map(|it| Key::Purge(it.1)))
+            let purges = self.purges_in(group).map(|it| Key::Purge(self.owner_of(it.1)));
+            volumes.chain(purges.filter(|&it| self.has(it)))
         });
         let may_be_here = |key: &&Key| matches!(key.subject(), Some(Subject::Record(_)));
         let others = self.modified.keys().filter(may_be_here);
@@ -320,7 +325,7 @@ impl Mirror {
             self.promised_names.insert(spec.name.clone(), spec.id);
             for &group in &spec.groups {
                 self.promised_by_group.insert((group, spec.id));
-                self.provisions.add(group, spec.share_bytes());
+                self.share_changes.push((group, Share::Added(spec.share_bytes())));
             }
         }
         self.intents.insert(intent.subject, intent);
@@ -337,7 +342,7 @@ impl Mirror {
         }
         for &group in &spec.groups {
             self.promised_by_group.remove(&(group, spec.id));
-            self.provisions.remove(group, spec.share_bytes());
+            self.share_changes.push((group, Share::Removed(spec.share_bytes())));
         }
     }
 }

@@ -18,6 +18,7 @@ mod history;
 mod intents;
 mod layout;
 mod limps;
+mod moves;
 mod notices;
 mod orphans;
 mod outcomes;
@@ -61,6 +62,7 @@ pub use follow::{News, Refusal};
 pub use history::{History, Leftovers, PendingLayerTask, Snapshot, SnapshotId, SnapshotKind};
 pub use intents::{Intent, Locked, Parcel, SAVED_IN, check_format, quorum, read_entry};
 pub use limps::{Evidence, Limp, Limper};
+pub use moves::{GivenUp, Move, Stage, stripes_of};
 pub use notices::{Notices, Scope, Window};
 pub use orphans::{OrphanList, Orphans};
 pub use pools::PoolRecord;
@@ -99,6 +101,7 @@ pub struct Mirror {
     pub with_jobs: BTreeSet<VolumeId>,
     /// The clones that have, or may have, copies from a flattening that was called off.
     pub with_leftovers: BTreeSet<VolumeId>,
+    pub moving: BTreeSet<VolumeId>,
     pub purges: BTreeMap<VolumeId, PurgeRecord>,
     /// By their shares, each with the oldest first.
     pub deleted: BTreeMap<u8, Vec<Deleted>>,
@@ -127,6 +130,8 @@ pub struct Mirror {
     summaries: summaries::Summaries,
     pub placements: Lent<placements::Placements>,
     pub provisions: Lent<provisions::Provisions>,
+    /// Empty between revisions.
+    share_changes: Vec<(GroupId, provisions::Share)>,
     pub served: Lent<served::Served>,
     volumes_by_name: Lent<BTreeMap<String, VolumeId>>,
     volumes_by_birth: Lent<BTreeSet<(Birth, VolumeId)>>,
@@ -137,12 +142,16 @@ pub struct Mirror {
     deposed_by_gateway: BTreeSet<(GatewayId, VolumeId)>,
     /// Clones, and deleted ones that are still being purged.
     readers_by_snapshot: Lent<BTreeSet<(SnapshotId, VolumeId)>>,
+    owners: Lent<moves::Owners>,
+    /// By the ids of their bodies, as are the purges and the erasures.
     volumes_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     /// Of volumes whose creation is still an intent.
     promised_names: BTreeMap<String, VolumeId>,
     promised_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     layer_tasks_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     purges_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
+    /// Of the bodies that moves have left.
+    erasures_by_group: Lent<BTreeSet<(GroupId, VolumeId)>>,
     grants_changed: BTreeMap<LaneId, Revision>,
     /// The highest of the groups'. Every lane needs permits that are no older.
     pub permits_from: Revision,
@@ -150,6 +159,8 @@ pub struct Mirror {
     loss_recorded_at: Revision,
     /// Of any gateway's record. Each grant says whether some gateway has yet to be upgraded.
     gateways_changed_at: Revision,
+    /// Of any drive's record, on which routes depend.
+    pub drives_changed_at: Revision,
     news: News,
 }
 
@@ -423,16 +434,22 @@ impl Mirror {
     }
 
     pub fn volumes_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {
+        self.bodies_in(group).map(|it| self.owner_of(it))
+    }
+
+    pub fn bodies_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {
         self.volumes_by_group
             .range((group, VolumeId(0))..=(group, VolumeId::MAX))
             .map(|&(_, id)| id)
     }
 
+    /// By the ids of the bodies.
     pub fn purges_in(&self, group: GroupId) -> impl Iterator<Item = (GroupId, VolumeId)> + '_ {
-        self.purges_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX)).copied()
+        let all = (group, VolumeId(0))..=(group, VolumeId::MAX);
+        self.purges_by_group.range(all.clone()).chain(self.erasures_by_group.range(all)).copied()
     }
 
-    /// Ids are given out in rising order, and a volume's groups never change. So an id that has
+    /// Ids are given out in rising order, and a body's groups never change. So an id that has
     /// been given out, and is no live or promised volume's in this group, never will be. An unclaimed
     /// volume's groups are not known, so it counts as being in all of them. And while drives are missing
     /// that the map was rebuilt without, any id from before may be that of a volume which only they know.
@@ -443,8 +460,10 @@ impl Mirror {
     /// A finished delete that is told again covers no later id, since this map may have been restored from
     /// before such a volume was made. Nobody has ordered a delete under it that would excuse that.
     pub fn purge(&self, group: GroupId, volume: VolumeId, noted: Revision) -> Option<Purge> {
-        let may_be_undone = |id: &VolumeId| !self.is_delete_final(*id, noted);
-        if may_be_undone(&volume) {
+        let may_be_undone = |id: &VolumeId| !self.is_delete_final(self.owner_of(*id), noted);
+        let record = self.purges.get(&self.owner_of(volume));
+        let is_second = record.and_then(|it| it.first.as_ref()).is_some_and(|it| it.id != volume);
+        if may_be_undone(&volume) || is_second {
             return None;
         }
         let unsurveyed = self.last_unsurveyed_volume();
@@ -471,8 +490,7 @@ impl Mirror {
             true => VolumeId::MAX,
             false => self.volumes.last_key_value().map_or(volume, |(&id, _)| id.max(volume)),
         };
-        let is_finished = !self.purges.contains_key(&volume);
-        let last = if is_finished { volume } else { settled.min(VolumeId(last)) };
+        let last = if record.is_none() { volume } else { settled.min(VolumeId(last)) };
         Some(Purge { volume, gap: Gap { first: VolumeId(first), last } })
     }
 

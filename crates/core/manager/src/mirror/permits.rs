@@ -2,6 +2,8 @@
 //!
 //! Invariant: they allow all that the grant asks of a gateway, and as little else as they can.
 
+use holdfast_block::VolumeId;
+use holdfast_format::Since;
 use holdfast_map::{GatewayId, Grant, Permit, Right, Scope, Source};
 
 use super::Mirror;
@@ -14,7 +16,7 @@ impl Mirror {
             Permit { gateway, volume, groups, right, peers: Vec::new(), map_version }
         };
         let to_read_parent = |it: &Source, (clone, clone_shape), is_flattening| {
-            let shape = self.volumes.get(&it.volume).map_or(it.shape, |it| it.history.shape);
+            let shape = self.volume_with_body(it.volume).map_or(it.shape, |it| it.history.shape);
             let (layers, size_bytes) = (it.layers.clone(), it.size_bytes);
             to_read(
                 it,
@@ -30,36 +32,47 @@ impl Mirror {
                 .collect();
         };
         // Reads that began before the grant stopped naming the parents may still need them.
-        let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
-        let mut permits: Vec<_> = parents
-            .map(|it| {
-                to_read_parent(it, (spec.id, volume.history.shape), volume.history.may_copy())
-            })
-            .collect();
-        let (right, peers) = match grant.visiting {
-            Some(owner) => (Right::Visit, vec![owner.gateway]),
-            None => {
-                // A copying that began before the grant stopped asking for it may still finish.
-                let underlay_shape = volume.history.may_copy().then_some(volume.history.shape);
-                let layers = spec.below.clone().with(spec.layer);
-                let tenure = self.gateways.get(&gateway).map_or(0, |it| it.tenure().since);
-                let (size_bytes, parents) = (spec.size_bytes, volume.history.parents.clone());
-                let copies_since = volume.history.copies_since;
-                let scope =
-                    Scope { size_bytes, layers, parents, underlay_shape, copies_since, tenure };
-                // An offer is answered nothing.
-                let successor = grant.attachments.successor.iter().map(|it| it.attachment.gateway);
-                (Right::Attachment { generation: grant.generation, scope }, successor.collect())
-            }
+        let (history, parents) = (&volume.history, self.parents_of(volume));
+        let clone = (spec.body_id(), history.shape);
+        let read = parents.iter().filter(|_| grant.visiting.is_none());
+        let mut permits =
+            Vec::from_iter(read.map(|it| to_read_parent(it, clone, history.may_copy())));
+        let right_in = |body: VolumeId| {
+            // A copying that began before the grant stopped asking for it may still finish.
+            let underlay_shape = history.may_copy().then_some(history.shape);
+            let layers = spec.below.clone().with(spec.layer);
+            let elsewhere = match spec.new_body() {
+                Some(_) => layers.iter().filter(|&it| spec.home_of(it).0 != body).collect(),
+                None => Default::default(),
+            };
+            let scope = Scope {
+                size_bytes: spec.size_bytes,
+                layers,
+                parents: parents.clone(),
+                underlay_shape,
+                copies_since: history.copies_since,
+                tenure: self.gateways.get(&gateway).map_or(0, |it| it.tenure().since),
+                elsewhere: Since(elsewhere),
+            };
+            Right::Attachment { generation: grant.generation, scope }
         };
-        permits.push(Permit {
-            gateway,
-            volume: spec.id,
-            groups: spec.groups.clone(),
-            right,
-            peers,
-            map_version,
-        });
+        // An offer is answered nothing.
+        let successor = grant.attachments.successor.iter().map(|it| it.attachment.gateway);
+        let peers = grant.visiting.map_or_else(|| successor.collect(), |owner| vec![owner.gateway]);
+        // A relay names the volume, whichever bodies it has.
+        let for_relays = spec.bodies.main.map(|_| (spec.id, &[][..]));
+        permits.extend(spec.all_bodies().chain(for_relays).map(|(volume, groups)| {
+            let is_held = grant.visiting.is_none() && !groups.is_empty();
+            let right = if is_held { right_in(volume) } else { Right::Visit };
+            Permit {
+                gateway,
+                volume,
+                groups: groups.to_vec(),
+                right,
+                peers: peers.clone(),
+                map_version,
+            }
+        }));
         permits
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! Invariant: it is what the drives' and groups' present records say, whatever they said before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::hash::Hash;
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, ServerId};
+use rustc_hash::FxHashMap;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Placements {
@@ -45,15 +47,15 @@ impl Placements {
 
 /// No set is empty.
 #[derive(Clone, Debug, PartialEq)]
-struct Index<K, V>(BTreeMap<K, BTreeSet<V>>);
+struct Index<K: Eq + Hash, V>(FxHashMap<K, BTreeSet<V>>);
 
-impl<K, V> Default for Index<K, V> {
+impl<K: Eq + Hash, V> Default for Index<K, V> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self(FxHashMap::default())
     }
 }
 
-impl<K: Ord + Copy, V: Ord + Copy> Index<K, V> {
+impl<K: Eq + Hash + Copy, V: Ord + Copy> Index<K, V> {
     fn replace(&mut self, value: V, old: impl Iterator<Item = K>, new: impl Iterator<Item = K>) {
         let (old, new) = (Vec::from_iter(old), Vec::from_iter(new));
         for key in old.iter().filter(|it| !new.contains(it)) {

@@ -9,7 +9,7 @@ use holdfast_block::{DriveId, GroupId};
 use holdfast_map::PoolId;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Locked, Mirror, VolumeRecord};
+use super::{Key, Locked, Mirror, Stage, VolumeRecord};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PoolRecord {
@@ -131,6 +131,13 @@ impl Mirror {
 
     pub fn pool_of(&self, volume: &VolumeRecord) -> PoolId {
         volume.spec.groups.first().map_or(PoolId::DEFAULT, |&it| self.pool_of_group(it))
+    }
+
+    /// Where its new body is, until the move has ended.
+    pub fn goal_of(&self, volume: &VolumeRecord) -> Option<PoolId> {
+        let has_ended = matches!(volume.moving()?.stage, Stage::Ended { .. } | Stage::Erasing(_));
+        let body = volume.other_body().filter(|_| !has_ended)?;
+        Some(self.pool_of_group(*body.groups.first()?))
     }
 
     pub fn lock_on_pool(&self, id: PoolId) -> Option<Locked> {

@@ -68,10 +68,13 @@ pub(super) struct Accounts {
     promised: BTreeMap<VolumeId, (String, Charge, PoolId)>,
 }
 
+/// A volume's own, and the one that it is moving to if that is of another tier.
+type Pools = [Option<PoolId>; 2];
+
 #[derive(Clone, Default)]
 struct Account {
     charge: Charge,
-    volumes: BTreeMap<(String, VolumeId), PoolId>,
+    volumes: BTreeMap<(String, VolumeId), Pools>,
     bytes_by_pool: BTreeMap<PoolId, u128>,
 }
 
@@ -145,6 +148,12 @@ impl Mirror {
         charged.chain(added).filter(|it| self.tier_of(it.0) == tier).map(|it| it.1).sum()
     }
 
+    /// A move can end in either tier, so it counts in both until then.
+    pub fn pools_charged_for(&self, volume: &VolumeRecord) -> Pools {
+        let own = self.pool_of(volume);
+        [Some(own), self.goal_of(volume).filter(|&it| self.tier_of(it) != self.tier_of(own))]
+    }
+
     pub fn charge_for(&self, volume: VolumeId, project: &str) -> Charge {
         let volume = self.volumes.get(&volume).filter(|it| it.tenancy.project == project);
         volume.map(VolumeRecord::charge).unwrap_or_default()
@@ -161,17 +170,20 @@ impl Mirror {
 }
 
 impl Accounts {
-    pub fn enter(&mut self, volume: &VolumeRecord, pool: PoolId) {
+    pub fn enter(&mut self, volume: &VolumeRecord, pools: Pools) {
         let account = self.by_project.entry(volume.tenancy.project.clone()).or_default();
         account.charge = account.charge.plus(volume.charge());
-        account.volumes.insert((volume.spec.name.clone(), volume.spec.id), pool);
-        *account.bytes_by_pool.entry(pool).or_default() += volume.charge().size_bytes;
+        account.volumes.insert((volume.spec.name.clone(), volume.spec.id), pools);
+        for pool in pools.into_iter().flatten() {
+            *account.bytes_by_pool.entry(pool).or_default() += volume.charge().size_bytes;
+        }
     }
 
     pub fn strike(&mut self, volume: &VolumeRecord) {
         let account = self.by_project.get_mut(&volume.tenancy.project).expect("it was entered");
         account.charge = account.charge.beyond(volume.charge());
-        if let Some(pool) = account.volumes.remove(&(volume.spec.name.clone(), volume.spec.id)) {
+        let pools = account.volumes.remove(&(volume.spec.name.clone(), volume.spec.id));
+        for pool in pools.into_iter().flatten().flatten() {
             *account.bytes_by_pool.entry(pool).or_default() -= volume.charge().size_bytes;
         }
         if account.volumes.is_empty() {

@@ -1,19 +1,20 @@
 //! The bytes of volumes that each group would hold if they were written in full.
 //!
 //! Invariant: each group that has a figure is ranked by it, once, among those of its pool. Each that is in the map
-//! has one place on its pool's ring.
+//! has one place on its pool's ring. A drive's figure is the sum of those of the groups that it is a member of.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::GroupId;
-use holdfast_map::PoolId;
+use holdfast_block::{DriveId, GroupId};
+use holdfast_map::{GroupRecord, PoolId};
 use rustc_hash::FxHashMap;
 
-use super::shuffle;
+use super::{Mirror, shuffle};
 
 #[derive(Clone, Default)]
 pub struct Provisions {
     groups: FxHashMap<GroupId, Figure>,
+    drives: FxHashMap<DriveId, u128>,
     pools: BTreeMap<PoolId, Ranking>,
 }
 
@@ -23,6 +24,13 @@ struct Figure {
     bytes: u64,
     /// Each is one volume's part in the group.
     shares: u64,
+}
+
+/// A change to a group's figure.
+#[derive(Clone, Copy)]
+pub enum Share {
+    Added(u64),
+    Removed(u64),
 }
 
 /// Of one pool.
@@ -74,6 +82,10 @@ impl Provisions {
         self.figure(group).bytes
     }
 
+    pub fn of_drive(&self, drive: DriveId) -> u64 {
+        self.drives.get(&drive).map_or(0, |&it| it.try_into().unwrap_or(u64::MAX))
+    }
+
     pub(super) fn pool_of(&self, group: GroupId) -> PoolId {
         self.figure(group).pool
     }
@@ -96,14 +108,17 @@ impl Provisions {
         self.set(group, Figure { pool, ..old });
     }
 
-    pub(super) fn add(&mut self, group: GroupId, share: u64) {
-        let old = self.figure(group);
-        self.set(group, Figure { bytes: old.bytes + share, shares: old.shares + 1, ..old });
+    pub(super) fn change_members(&mut self, old: Option<&GroupRecord>, new: &GroupRecord) {
+        let bytes = self.of(new.id);
+        self.replace_on_members(old, bytes, 0);
+        self.replace_on_members(Some(new), 0, bytes);
     }
 
-    pub(super) fn remove(&mut self, group: GroupId, share: u64) {
-        let old = self.figure(group);
-        self.set(group, Figure { bytes: old.bytes - share, shares: old.shares - 1, ..old });
+    fn replace_on_members(&mut self, group: Option<&GroupRecord>, old: u64, new: u64) {
+        for member in group.into_iter().flat_map(|it| &it.members) {
+            let sum = self.drives.entry(member.drive).or_default();
+            *sum = *sum + u128::from(new) - u128::from(old);
+        }
     }
 
     fn figure(&self, group: GroupId) -> Figure {
@@ -121,5 +136,27 @@ impl Provisions {
         pool.ranked.insert(Provision::new(group, new.bytes));
         pool.total_bytes += u128::from(new.bytes);
         pool.shares += new.shares;
+    }
+}
+
+impl Mirror {
+    /// Call it at the end of a revision. A new volume's shares pass from its intent to its record, which then costs nothing.
+    pub(super) fn settle_shares(&mut self) {
+        let mut changes = std::mem::take(&mut self.share_changes);
+        changes.sort_by_key(|it| it.0);
+        for alike in changes.chunk_by(|a, b| a.0 == b.0) {
+            let (group, old) = (alike[0].0, self.provisions.figure(alike[0].0));
+            let mut new = old;
+            for &(_, change) in alike {
+                (new.bytes, new.shares) = match change {
+                    Share::Added(bytes) => (new.bytes + bytes, new.shares + 1),
+                    Share::Removed(bytes) => (new.bytes - bytes, new.shares - 1),
+                };
+            }
+            if (new.bytes, new.shares) != (old.bytes, old.shares) {
+                self.provisions.replace_on_members(self.groups.get(&group), old.bytes, new.bytes);
+                self.provisions.set(group, new);
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_format::{Format, Release, Since};
 use holdfast_map::{
-    Attachments, GatewayId, GroupRecord, LaneId, PoolId, ShardId, VolumeSpec, WriterId,
+    Attachments, Body, GatewayId, GroupRecord, LaneId, PoolId, ShardId, VolumeSpec, WriterId,
 };
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::PostedDeletes;
@@ -209,6 +209,11 @@ pub struct PurgeRecord {
     /// The snapshots that it read through to, if it was a clone.
     pub parents: Vec<SnapshotId>,
     pub birth: Since<3, Option<Birth>>,
+    /// The id of the body in those groups, unless that is the volume's.
+    pub body: Since<4, Option<VolumeId>>,
+    /// Of a volume that was moving. It is erased before the other, whose groups keep this record. Otherwise a
+    /// rebuild of the map could find only an older record, in this one.
+    pub first: Since<4, Option<Body>>,
 }
 
 impl DriveRecord {
@@ -263,8 +268,13 @@ impl DriveRecord {
 
 impl PurgeRecord {
     pub fn of(volume: &VolumeRecord) -> Self {
+        let (id, groups) = volume.spec.writing_body();
+        let first =
+            volume.bodies().find(|it| it.0 != id).map(|(id, it)| Body { id, groups: it.to_vec() });
         Self {
-            groups: volume.spec.groups.clone(),
+            groups: groups.to_vec(),
+            body: Some(id).filter(|&it| it != volume.spec.id).into(),
+            first: first.into(),
             groups_purged: 0,
             parents: volume.history.parent_ids().collect(),
             birth: volume.history.birth,

@@ -21,6 +21,10 @@ impl Mirror {
         }
         self.groups.values().for_each(|group| placements.change_group(None, group));
         assert_eq!(*self.placements, placements);
+        for &drive in self.drives.keys() {
+            let bytes = self.groups_on(drive).map(|it| self.provisions.of(it));
+            assert_eq!(self.provisions.of_drive(drive), bytes.fold(0, u64::saturating_add));
+        }
         let mut pools = Pools::default();
         self.drives.iter().for_each(|(&id, it)| pools.move_drive(id, None, *it.pool));
         self.groups.iter().for_each(|(&id, it)| pools.move_group(id, None, *it.pool));

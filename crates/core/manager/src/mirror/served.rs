@@ -106,7 +106,7 @@ fn grant_bytes(volume: &VolumeRecord, id: VolumeId) -> usize {
     let parents = volume.history.parents.iter().map(|parent| &parent.layers);
     let sources = exported.map(|it| &it.layers).into_iter().chain(parents);
     let names = volume.attachments.live().flat_map(|(_, it)| &it.name).map(String::len);
-    GRANT_BYTES
+    GRANT_BYTES * (1 + usize::from(volume.history.last_move.is_some()))
         + ATTACHMENT_BYTES * volume.attachments.live().skip(1).count()
         + names.sum::<usize>()
         + 2 * RUN_BYTES * volume.spec.below.run_count()

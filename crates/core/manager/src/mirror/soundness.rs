@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{GroupId, LayerId, Layers};
 use holdfast_map::GroupRecord;
 
-use super::{Key, Record, VolumeRecord};
+use super::{Key, Record, Stage, VolumeRecord};
 
 pub const MOST_GROUPS: u32 = 1 << 20;
 pub const MOST_COUNTED: u64 = 1 << 56;
@@ -30,7 +30,7 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::Group(group) => is_sound_group(group, keys),
         Record::Gateway(gateway) => gateway.starts.values().all(|it| it.start < MOST_COUNTED),
         Record::Volume(volume) => is_sound_volume(volume, keys),
-        Record::Purge(_, purge) => all_exist(&purge.groups, keys),
+        Record::Purge(id, purge) => purge.bodies(*id).all(|it| all_exist(it.1, keys)),
         Record::Deleted(..) | Record::Project(_) | Record::Tally(_) => true,
         Record::Pool(_) => true,
         Record::ActiveRelease(release) => *release > holdfast_format::Release::ONE,
@@ -73,7 +73,12 @@ fn is_sound_volume(volume: &VolumeRecord, keys: &BTreeSet<Key>) -> bool {
             .all(|&it| it < MOST_COUNTED)
         && history.ended.generation <= volume.generation
         && history.ended.least_shape <= history.shape
-        && is_striped(&spec.groups)
+        && volume.bodies().all(|it| is_striped(it.1))
+        && spec.has_sound_bodies()
+        && spec.new_body().is_some()
+            == volume
+                .moving()
+                .is_some_and(|it| matches!(it.stage, Stage::Carrying | Stage::Turning))
         && is_used(&spec.below)
         && history.snapshots.iter().all(|snapshot| is_used(&snapshot.layers))
         && history.snapshots.is_sorted_by(|a, b| a.top() < b.top())

@@ -135,7 +135,7 @@ fn check_gateway(old: &GatewayRecord, new: &GatewayRecord) -> Verdict {
 
 fn check_volume(old: &VolumeRecord, new: &VolumeRecord) -> Verdict {
     let id = new.spec.id;
-    must!(new.spec.groups == old.spec.groups, "{id}'s groups changed");
+    check_bodies(old, new)?;
     must!(new.spec.size_bytes >= old.spec.size_bytes, "{id} shrank");
     must!(new.generation >= old.generation, "{id}'s generation fell");
     let holder = |volume: &VolumeRecord| volume.attachments.holder_id();
@@ -150,6 +150,37 @@ fn check_volume(old: &VolumeRecord, new: &VolumeRecord) -> Verdict {
         must!(spares_the_holder(new), "{id}'s holder would lose its permit");
     }
     check_layers(old, new)?;
+    Ok(())
+}
+
+/// A layer changes its home only as a move ends, and only once it has been carried there.
+fn check_bodies(old: &VolumeRecord, new: &VolumeRecord) -> Verdict {
+    let id = new.spec.id;
+    let Some(before) = old.spec.second_home() else {
+        must!(new.spec.main_body() == old.spec.main_body(), "{id}'s groups changed");
+        let from = new.spec.second_home().and_then(|it| it.from);
+        must!(
+            from.is_none_or(|it| it > old.spec.layer),
+            "{id} would turn in a layer that has been written"
+        );
+        return Ok(());
+    };
+    if let Some(after) = new.spec.second_home() {
+        let is_kept = (&after.body, after.from) == (&before.body, before.from)
+            && (after.until == before.until
+                || before.until.is_none() && after.until > Some(old.spec.layer));
+        must!(
+            is_kept && new.spec.main_body() == old.spec.main_body(),
+            "a layer of {id} changed its home"
+        );
+    } else {
+        let carried_below = old.moving().map(|it| it.carried_below);
+        must!(carried_below >= before.until.or(before.from), "{id} would leave layers behind");
+        must!(
+            new.spec.main_body() == old.spec.writing_body(),
+            "{id} would leave the body that it writes"
+        );
+    }
     Ok(())
 }
 

@@ -610,6 +610,7 @@ fn no_report_from_a_gateway_spoils_the_managers_answers() {
             parents: Parents::Needed,
             serial: 0,
             step: None,
+            has_opened: Default::default(),
         }];
         let report = LaneReport { volumes, ..LaneReport::default() };
         world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));

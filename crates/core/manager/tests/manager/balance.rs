@@ -26,7 +26,7 @@ fn copies(world: &World) -> BTreeSet<(GroupId, DriveId)> {
 
 impl World {
     /// Groups differ by a factor of three, and the mean drive is this full.
-    fn fill(&mut self, share: f64) {
+    pub fn fill(&mut self, share: f64) {
         let groups = self.groups();
         let capacity: u64 = self.servers.iter().flat_map(|it| &it.bays).map(|it| it.blocks).sum();
         let mean = capacity as f64 * share / 3.0 / groups.len() as f64;
@@ -52,7 +52,7 @@ impl World {
     }
 
     /// Gives the blocks that were copied. No group may be short of a copy at any moment.
-    fn run_until_balanced(&mut self, seconds: u64) -> u64 {
+    pub fn run_until_balanced(&mut self, seconds: u64) -> u64 {
         let (mut seen, mut copied) = (copies(self), 0);
         for step in 0..seconds * 10 {
             (0..10).for_each(|_| self.tick());
@@ -72,7 +72,7 @@ impl World {
         panic!("{:#?}", self.status(0));
     }
 
-    fn add_server(&mut self, rack: usize, drives: u64, blocks: u64) {
+    pub fn add_server(&mut self, rack: usize, drives: u64, blocks: u64) {
         let mut server = Server::new(self.servers.len(), rack, drives);
         server.bays.iter_mut().for_each(|bay| bay.blocks = blocks);
         self.servers.push(server);

@@ -1,11 +1,16 @@
 //! Overload is no failure, and changes that can wait share one rate. The reports here are made up.
 
 use holdfast_manager::api::LimpKind;
+use holdfast_map::Endpoint;
+use holdfast_wire::control::{Backlog, LaneReport, ToManager};
 use holdfast_wire::lateness::{Lateness, Stage};
 
 use crate::limps::{
-    PUNCTUAL, SLOW_DRIVE, all_well, blamed, copies_out, only_if, report_drops, run, server0_limps,
+    PUNCTUAL, SLOW_DRIVE, Timing, all_well, blamed, copies_out, only_if, report_drops, run,
+    server0_limps,
 };
+use crate::server::DRIVE_BLOCKS;
+use crate::volumes::lane;
 use crate::world::{GRACE_S, World, assert_says};
 
 const GRAVE: Stage = Stage { took: [100; 6], late: [100; 6] };
@@ -124,4 +129,51 @@ fn a_slow_rack_goes_on_probation_at_one_rate_for_all_managers() {
     assert!((1024..3000).contains(&first) && (300..=700).contains(&more), "{first}, then {more}");
     run(&mut world, 25, &slow);
     assert_eq!(copies_out(&world), world.groups().len());
+}
+
+/// Of five busy gateways, so many hold work back.
+fn run_behind_gateways(world: &mut World, seconds: u64, standing: usize, timing: Timing) {
+    for _ in 0..seconds {
+        for (number, name) in ["a", "b", "c", "d", "e"].into_iter().enumerate() {
+            let backlog = if number < standing { Backlog::Standing } else { Backlog::Clear }.into();
+            let report = ToManager::LaneReport(LaneReport { backlog, ..<_>::default() });
+            (0..3).for_each(|it| world.tell(it, Endpoint::Lane(lane(name)), report.clone()));
+        }
+        run(world, 1, timing);
+    }
+}
+
+#[test]
+fn no_balancing_begins_while_most_gateways_hold_work_back() {
+    let mut world = World::healthy(3, 6, 2);
+    world.fill(0.6);
+    world.run_until_balanced(300);
+    run_behind_gateways(&mut world, 3, 3, &all_well);
+    world.add_server(0, 2, DRIVE_BLOCKS);
+    let new = world.servers[6].bays[0].drive;
+    run_behind_gateways(&mut world, 60, 3, &all_well);
+    assert_eq!(world.load(new), 0);
+    run_behind_gateways(&mut world, 60, 2, &all_well);
+    assert!(world.load(new) > 0);
+}
+
+#[test]
+fn short_queues_are_an_overload_only_while_gateways_keep_them_short() {
+    let short = Stage { took: [90, 80, 30, 0, 0, 0], late: [5, 5, 0, 0, 0, 0] };
+    let held =
+        |_, to: usize, _| Lateness { on_the_way: if to == 0 { GRAVE } else { short }, ..PUNCTUAL };
+    let mut world = World::healthy(3, 6, 2);
+    run_behind_gateways(&mut world, 20, 5, &held);
+    assert_eq!(blamed(&mut world), []);
+    run_behind_gateways(&mut world, 20, 2, &held);
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+}
+
+/// With three racks, every write may wait for it.
+#[test]
+fn gateways_that_one_limper_holds_back_do_not_hide_it() {
+    let mut world = World::healthy(3, 3, 2);
+    let slow = Lateness { on_the_way: GRAVE, ..PUNCTUAL };
+    run_behind_gateways(&mut world, 5, 5, &|from, to, _| only_if((from == 0) != (to == 0), slow));
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
 }

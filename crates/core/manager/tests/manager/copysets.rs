@@ -497,7 +497,7 @@ fn harrowgates_year() {
 }
 
 #[test]
-#[ignore = "takes an hour; see journal/bug-new-servers-stay-empty.md"]
+#[ignore = "takes an hour; see journal/bugs/new-servers-stay-empty.md"]
 fn harrowgates_last_three_eventful_months() {
     at_full_size([6, 9, 12].into_iter());
 }

@@ -859,8 +859,7 @@ fn a_loss_names_what_is_in_the_trash() {
 
 /// It took saved writes as the witness, and then ran out of room as the new copy.
 #[test]
-#[should_panic(expected = "it is erased unverified")]
-fn known_bug_a_new_copy_that_was_a_witness_makes_way_unverified() {
+fn a_new_copy_that_was_a_witness_makes_way_only_after_a_verification() {
     let (mut world, witness) = with_a_pure_witness();
     go_on_with_two(&mut world, GroupId(0), Vec::new());
     let mut group = world.groups().remove(0);
@@ -880,6 +879,9 @@ fn known_bug_a_new_copy_that_was_a_witness_makes_way_unverified() {
     world.servers[3].bays[0].headroom = Headroom::Critical;
     world.run(10);
     assert!(!world.servers[3].bays[0].kept.is_empty(), "it is erased unverified");
+    world.script.slow_verification = false;
+    world.run(20);
+    assert!(world.groups()[0].member(witness).is_none(), "guests never get its room");
 }
 
 /// Blocks that then rot on the other two have versions which it cannot prove.

@@ -151,15 +151,21 @@ fn a_hole_that_an_earlier_founding_left_is_filled() {
     assert!(world.groups().iter().zip(0..).all(|(group, number)| group.id.0 == number));
 }
 
-/// Nothing that runs has seen the old map. Once its drives return, what was stored on the new ones must be given up.
+/// Nothing that runs has seen the old map, and only the managers' files of marks show that there was one.
 #[test]
-#[should_panic(expected = "a second cluster has been founded")]
-fn known_bug_blank_drives_take_an_emptied_etcd_for_a_new_cluster() {
+fn blank_drives_found_a_cluster_in_an_emptied_etcd_only_on_an_operators_word() {
     let mut world = World::healthy(3, 3, 1);
+    let mut marks = holdfast_map::ProgressMarks::default();
+    marks.raise(&world.groups()[0], holdfast_block::Epoch { config: 1, round: 1 }.at(7));
     world.servers.iter_mut().for_each(|it| it.up = false);
     crate::map_rebuild::lose_etcd_and_managers(&mut world);
+    world.managers.iter_mut().for_each(|it| it.core.handle_marks(&marks));
     world.catalogs = Default::default();
     world.servers.extend((3..6).map(|it| crate::server::Server::new(it, it % 3, 1)));
     world.run(30);
     assert!(world.groups().is_empty(), "a second cluster has been founded");
+    assert!(world.status(0).problems.iter().any(|it| it.remedy.contains("map confirm")));
+    // It has confirmed the map, but has no group to save that in yet.
+    world.call(0, holdfast_manager::api::Request::ConfirmMap).unwrap_err();
+    world.run_until_healthy(30);
 }

@@ -49,6 +49,7 @@ fn moving(volume: VolumeId) -> VolumeReport {
         parents: Parents::Needed,
         serial: u64::MAX,
         step: Some(Move::Leave),
+        has_opened: Default::default(),
     }
 }
 

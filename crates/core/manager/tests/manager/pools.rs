@@ -18,14 +18,17 @@ use crate::world::{GRACE_S, ManagerNode, World, assert_notes, assert_says, creat
 
 const SIZE: u64 = 1 << 30;
 
-fn add_pool(world: &mut World, name: &str, tier: &str) -> Result<Response, Error> {
+pub fn add_pool(world: &mut World, name: &str, tier: &str) -> Result<Response, Error> {
     let new = NewPool { name: name.into(), tier: Some(tier.into()), token: Some(1) };
     world.call(0, Request::Pool(PoolRequest::Create(new)))
 }
 
 /// In three racks. Each pool has so many servers, of two drives each.
 pub fn world_of(pools: &[(&'static str, &str, usize)]) -> World {
-    let mut world = World::new(3, pools.iter().map(|it| it.2).sum(), 2);
+    with_pools(World::new(3, pools.iter().map(|it| it.2).sum(), 2), pools)
+}
+
+pub fn with_pools(mut world: World, pools: &[(&'static str, &str, usize)]) -> World {
     let names = pools.iter().flat_map(|it| std::iter::repeat_n(it.0, it.2));
     for (server, name) in world.servers.iter_mut().zip(names) {
         server.bays.iter_mut().for_each(|bay| bay.pool = name);

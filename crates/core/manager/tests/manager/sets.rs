@@ -115,6 +115,7 @@ fn report(world: &mut World, met: &[(&str, bool)]) {
             left_jointly: has_met.then_some(LayerId(top)),
             has_two_machines: false.into(),
             parents: Parents::Needed,
+            has_opened: Default::default(),
         }
     };
     let report = LaneReport { volumes: met.iter().map(of_one).collect(), ..LaneReport::default() };

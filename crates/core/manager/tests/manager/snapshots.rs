@@ -101,6 +101,7 @@ fn send_report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: 
         left_jointly: None,
         has_two_machines: false.into(),
         parents,
+        has_opened: Default::default(),
     }];
     let report = LaneReport { revision: 0, volumes, ..LaneReport::default() };
     world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));

@@ -89,6 +89,7 @@ pub fn volume_report(of: &VolumeInfo, state: VolumeState) -> VolumeReport {
         left_jointly: None,
         has_two_machines: false.into(),
         parents: holdfast_wire::control::Parents::Needed,
+        has_opened: Default::default(),
     }
 }
 

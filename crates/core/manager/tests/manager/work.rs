@@ -1,6 +1,7 @@
 //! A manager's work follows what has changed, and not the fleet's size. These count it, and time nothing.
 
-use holdfast_manager::api::{Attach, Request, Response, VolumeState};
+use holdfast_block::GroupId;
+use holdfast_manager::api::{Attach, NewVolume, Request, Response, VolumeState};
 use holdfast_map::{Endpoint, GroupRecord, Proposal};
 use holdfast_wire::control::{self, CopyState, LaneReport, Sequel, ToManager};
 use holdfast_wire::{Message, Node};
@@ -239,4 +240,96 @@ fn a_lanes_changes_count_only_with_the_report_that_they_follow() {
     assert_eq!(states_after(1, None, 2, control::VolumeState::Waiting), [waiting; 2]);
     assert_eq!(states_after(3, Some(2), 1, control::VolumeState::Serving), [waiting; 2]);
     assert_eq!(states_after(2, Some(1), 1, control::VolumeState::Serving), [serving, waiting]);
+}
+
+#[test]
+fn a_new_volume_reads_as_much_however_many_pools_share_its_batch() {
+    let [one, four] = [1, 4].map(|used| {
+        let names = ["a", "b", "c", "d"];
+        let mut world = crate::pools::world_of(&names.map(|it| (it, "nvme", 24)));
+        let create = |number: usize| {
+            let Request::Create(new) = create(&format!("v{number}"), 1 << 20, 1) else { panic!() };
+            Request::Create(NewVolume { pool: Some(names[number % used].into()), ..new })
+        };
+        (0..32).for_each(|it| _ = world.ask(0, create(it)));
+        records_read(&mut world, World::tick)
+    });
+    assert!(four <= one * 3 / 2, "{one} records, and then {four}");
+}
+
+/// The pause between whole reports is two seconds here.
+#[test]
+fn a_large_fleet_repeats_for_a_searching_lane_only_what_has_changed() {
+    let mut world = World::healthy(6, 64, 12);
+    start(&mut world, 0, "a", 1);
+    call_at_once(&mut world, (0..5).map(|it| create(&format!("v{it}"), 1 << 30, 1)));
+    call_at_once(&mut world, (0..5).map(attach));
+    world.run(2);
+    let (from, revision) = (Endpoint::Lane(lane("a")), world.etcd.revision());
+    // Gives the number of grants and of routes in the answer.
+    let search = |world: &mut World, groups: u32| {
+        world.to_lanes.clear();
+        let lost_groups = (0..groups).map(GroupId).collect();
+        let report = LaneReport { revision, lost_groups, ..LaneReport::default() };
+        world.tell(0, from, ToManager::LaneReport(report));
+        (0..5).for_each(|_| world.tick());
+        world.to_lanes.iter().find_map(|(_, it)| match it {
+            control::FromManager::Grants { grants, routes, .. } => {
+                Some((grants.len(), routes.len()))
+            }
+            _ => None,
+        })
+    };
+    assert_eq!(search(&mut world, 3), Some((5, 3)));
+    assert_eq!(search(&mut world, 3), None);
+    assert_eq!(search(&mut world, 4), Some((0, 1)));
+    let group = world.groups().remove(0);
+    world.put_group(&GroupRecord { config: group.config + 1, ..group });
+    world.tick();
+    assert_eq!(search(&mut world, 4), Some((0, 1)));
+
+    world.managers[0].core.handle_link_down(world.now, from);
+    assert_eq!(search(&mut world, 4), Some((5, 4)));
+    world.servers[0].bays[0].starts += 1;
+    world.servers[0].bays[0].known_starts = None;
+    world.run(1);
+    assert_eq!(search(&mut world, 4), Some((0, 4)), "a drive has started again");
+    world.run(1);
+    assert_eq!(search(&mut world, 4), Some((5, 4)));
+}
+
+#[test]
+fn superseded_reports_are_checked_with_the_one_that_follows_them() {
+    let mut world = World::healthy(3, 6, 2);
+    world.script.nobody_reports = true;
+    let working = world.servers.iter().flat_map(|it| it.working()).collect();
+    let (shard, now) = (world.servers[0].id, world.now);
+    let mut last = world.servers[0].report(&working, &world.script);
+    last.drives.iter_mut().for_each(|it| it.copies.sort_by_key(|it| it.group));
+    let core = &mut world.managers[0].core;
+    let mut checked = |report: control::Report, is_superseded| {
+        let before = core.copies_checked();
+        match is_superseded {
+            true => core.handle_superseded_report(now, shard, report),
+            false => core.handle_message(
+                now,
+                Endpoint::Shard(shard),
+                Message::ToManager(ToManager::Report(report)),
+            ),
+        }
+        core.copies_checked() - before
+    };
+    let all = checked(last.clone(), false);
+    let unchanged = last.changes_since(&last).unwrap();
+    let at_rest = checked(unchanged.clone(), false);
+    assert!(at_rest + 2 < all, "{at_rest} of {all}");
+    for copy in [0, 1] {
+        let mut next = last.clone();
+        next.drives[0].copies[copy].is_damaged = true;
+        assert_eq!(checked(next.changes_since(&last).unwrap(), true), 0);
+        last = next;
+    }
+    assert_eq!(checked(unchanged.clone(), false), at_rest + 2);
+    assert_eq!(checked(last, true), 0);
+    assert_eq!(checked(unchanged, false), all);
 }

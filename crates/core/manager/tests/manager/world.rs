@@ -52,6 +52,8 @@ pub struct ManagerNode {
     /// It is so busy that it acts only once in so many ticks.
     pub ticks_per_turn: usize,
     pub work: Work,
+    /// It also takes a turn after each message, as one does that has time to spare.
+    pub is_prompt: bool,
     /// It is handed back in the next turn, or as soon after that as `holds_looks` is off.
     look: Option<Look>,
     pub holds_looks: bool,
@@ -111,6 +113,7 @@ impl ManagerNode {
             is_mute: false,
             ticks_per_turn: 1,
             work: Work::default(),
+            is_prompt: false,
             look: None,
             holds_looks: false,
             records_read_aside: 0,
@@ -121,6 +124,9 @@ impl ManagerNode {
 
     fn hear(&mut self, now: Time, from: Endpoint, message: Message) {
         self.timed(|it| it.handle_message(now, from, message));
+        if self.is_prompt {
+            self.timed(|it| it.advance(now));
+        }
     }
 
     fn hear_report(&mut self, now: Time, from: Endpoint, mut report: Report) {

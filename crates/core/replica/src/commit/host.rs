@@ -28,6 +28,8 @@ pub trait PrimaryHost {
     /// For the managers, which look for limps.
     fn note_timing(&mut self, drive: DriveId, measurement: Measurement);
     fn note_write_delay(&mut self, delay: Duration);
+    /// Those of guests steer background work.
+    fn note_guests_write(&mut self, blocks: u32, took: Duration);
     /// The drive's shard has had that stint at that time, or since.
     fn word_of_shard(&self, drive: DriveId) -> Option<(Stint, Time)>;
     fn note_word_of_shard(&mut self, drive: DriveId, stint: Stint, as_of: Time);
@@ -98,6 +100,10 @@ impl PrimaryHost for Context<'_> {
 
     fn note_write_delay(&mut self, delay: Duration) {
         self.shared.note_write_delay(delay);
+    }
+
+    fn note_guests_write(&mut self, blocks: u32, took: Duration) {
+        self.shared.steering.note_write(self.shared.now, blocks, took);
     }
 
     fn word_of_shard(&self, drive: DriveId) -> Option<(Stint, Time)> {

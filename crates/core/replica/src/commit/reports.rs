@@ -156,6 +156,7 @@ impl Reports {
                 (progress.held, progress.durable) = (progress.held.max(number), number);
                 progress.drive_wait = progress.drive_wait.max(sequencer.drive_wait());
                 reporter.window_used -= blocks;
+                cx.note_guests_write(blocks, sequencer.latency());
             }
         }
         self.due.drain(..)

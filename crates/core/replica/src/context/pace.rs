@@ -1,7 +1,7 @@
 //! A drive's gates for background work. docs/design/sharing.md argues them.
 //!
-//! Invariant: beside guests, each kind of work goes in small batches, at a fixed rate. One batch is all
-//! that a commit can find in its way at a shard. Nothing here changes what the work does.
+//! Invariant: beside guests, each kind of work goes in small batches, at a rate that its shard steers. One
+//! batch is all that a commit can find in its way at a shard. Nothing here changes what the work does.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 const PULLS: usize = 8;
 const SPARSE_PULLS: usize = 32;
 const MERGES: usize = 2;
-/// The guaranteed costs for each second. At its peak a drive takes 1,667 writes, and leads a third of
+/// The usual costs for each second. At its peak a drive takes 1,667 writes, and leads a third of
 /// them. If each is to another object, these are over four times as fast.
 const FETCH_RATE: u32 = 11_000 * cost_of(1);
 const MERGE_RATE: u32 = 3200 * cost_of(1);
@@ -41,6 +41,17 @@ pub enum Work {
     Merge,
     /// A read.
     Scrub,
+}
+
+impl Work {
+    fn rate(self, speed: f32) -> u32 {
+        match self {
+            Self::Fetch => (FETCH_RATE as f32 * speed) as u32,
+            // Nobody waits for one, and the guests of its other copies' shards may not be seen.
+            Self::Merge => (MERGE_RATE as f32 * speed.min(1.0)) as u32,
+            Self::Scrub => SCRUB_RATE,
+        }
+    }
 }
 
 pub struct Pace {
@@ -131,11 +142,11 @@ impl Gate {
 
 impl Default for Pace {
     fn default() -> Self {
-        let gate = |rate| Gate { rate, ..Gate::default() };
+        let gate = |work: Work| Gate { rate: work.rate(1.0), ..Gate::default() };
         // A merge runs on three servers, and its leader cannot see the others' guests.
-        let for_merges = Gate { busy_until: Time(u64::MAX), ..gate(MERGE_RATE) };
+        let for_merges = Gate { busy_until: Time(u64::MAX), ..gate(Work::Merge) };
         Self {
-            gates: [gate(FETCH_RATE), for_merges, gate(SCRUB_RATE)],
+            gates: [gate(Work::Fetch), for_merges, gate(Work::Scrub)],
             pulls: Slots::default(),
             merges: Slots::default(),
             lacking: MAX_WRITE_BLOCKS,
@@ -149,6 +160,11 @@ impl Pace {
         for work in [Work::Fetch, Work::Scrub] {
             self.gates[work as usize].busy_until = now + BUSY_FOR;
         }
+    }
+
+    /// In units of its usual rate.
+    pub fn set_speed(&mut self, work: Work, speed: f32) {
+        self.gates[work as usize].rate = work.rate(speed);
     }
 
     pub fn is_busy(&self, now: Time) -> bool {
@@ -195,13 +211,13 @@ impl Pace {
         slot
     }
 
-    /// Gives a turn back, and lets the time that it took steer its gate.
-    pub fn finish(&mut self, now: Time, work: Work, slot: Slot) {
+    /// Gives a turn back, and lets the time that it took size its gate's window. Returns that time.
+    pub fn finish(&mut self, now: Time, work: Work, slot: Slot) -> Option<Duration> {
         let gate = &mut self.gates[work as usize];
         let is_it = |it: &mut Passage| it.holder.as_ptr() == Arc::as_ptr(&slot.0);
-        if let Some(Passage { began, .. }) = gate.passages.extract_if(.., is_it).next() {
-            gate.quickest.note(now, now - began);
-        }
+        let took = now - gate.passages.extract_if(.., is_it).next()?.began;
+        gate.quickest.note(now, took);
+        Some(took)
     }
 
     /// For work that is a batch by itself, and that nobody waits to hear of.

@@ -291,7 +291,7 @@ mod tests {
             shape: max,
             least_shape: max,
             merged: Version::MAX,
-            newest_writer: max,
+            carried: max,
         };
         assert!(encode(Release::LATEST, &fence).len() <= holdfast_store::MAX_METADATA_BYTES);
     }

@@ -132,6 +132,10 @@ impl Checkpoint {
         !matches!(self.phase, Phase::AwaitReaders | Phase::Release)
     }
 
+    pub fn awaits_readers(&self) -> bool {
+        matches!(self.phase, Phase::AwaitReaders)
+    }
+
     /// Whether it has begun to write pages, and has yet to make its superblock durable.
     pub fn is_writing_roots(&self) -> bool {
         use Phase::*;

@@ -7,7 +7,7 @@
 //! every control succeeded. If a drive fails any share of its reads at random, that befalls a sound
 //! block about twice in a million.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ const FAILURES_TO_BELIEVE: u32 = 10;
 /// Pauses double while the controls agree, up to this many times. So ten failures of a sector take half a
 /// second, and a drive that fails at random is hardly waited for.
 const DOUBLINGS: u32 = 8;
+const MOST_KNOWN_BAD: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -43,12 +44,14 @@ pub struct Rereads {
     controls: Vec<u64>,
     /// By the tag of the request, which its repeats and controls use in turn.
     reads: BTreeMap<u64, Reread>,
+    /// Blocks whose errors have been believed, and that have not been written or read alone since.
+    known_bad: BTreeSet<u64>,
 }
 
 impl Rereads {
     pub fn new(blocks: u64) -> Self {
         let controls = vec![0, blocks.saturating_sub(1), 1, blocks.saturating_sub(2)];
-        Self { controls, reads: BTreeMap::new() }
+        Self { controls, ..Self::default() }
     }
 
     /// For when no superblock is known to be sound. Nobody else may be writing the block.
@@ -86,7 +89,30 @@ impl Rereads {
             (read.own_failures, read.failed_controls) = (0, read.failed_controls.saturating_add(1));
             self.controls.sort_by_key(|&block| Step::Control(block) == control);
         }
-        read.own_failures == FAILURES_TO_BELIEVE
+        let is_believed = read.own_failures == FAILURES_TO_BELIEVE;
+        if is_believed && self.known_bad.len() < MOST_KNOWN_BAD {
+            self.known_bad.insert(read.block);
+        }
+        is_believed
+    }
+
+    /// A later error in these blocks must be seen to last anew.
+    pub fn note_sound(&mut self, blocks: Range<u64>) {
+        while let Some(&block) = self.known_bad.range(blocks.clone()).next() {
+            self.known_bad.remove(&block);
+        }
+    }
+
+    /// Ends the pauses for errors that have already been seen to last. They must still fail ten times.
+    pub fn hurry_known_bad(&mut self) {
+        for read in self.reads.values_mut() {
+            if matches!(read.step, Step::Pausing(_))
+                && read.own_failures > 0
+                && self.known_bad.contains(&read.block)
+            {
+                read.step = Step::Pausing(Some(Time(0)));
+            }
+        }
     }
 
     pub fn end(&mut self, tag: u64) {
@@ -142,6 +168,31 @@ mod tests {
             }
         }
         (now - Time(0)).as_millis()
+    }
+
+    #[test]
+    fn only_an_error_that_has_lasted_before_is_hurried() {
+        let mut rereads = Rereads::new(1024);
+        let millis_to_believe = |rereads: &mut Rereads| {
+            let (mut now, mut failures) = (Time(0), 0);
+            loop {
+                rereads.fail(0, 100, |_| false);
+                failures += 1;
+                if rereads.finish_control(0, true) {
+                    rereads.end(0);
+                    assert_eq!(failures, FAILURES_TO_BELIEVE);
+                    return (now - Time(0)).as_millis();
+                }
+                rereads.hurry_known_bad();
+                while rereads.due(Some(now)).count() == 0 {
+                    now = rereads.wake_at().unwrap();
+                }
+            }
+        };
+        assert_eq!(millis_to_believe(&mut rereads), 511);
+        assert_eq!(millis_to_believe(&mut rereads), 0);
+        rereads.note_sound(99..102);
+        assert_eq!(millis_to_believe(&mut rereads), 511);
     }
 
     #[test]

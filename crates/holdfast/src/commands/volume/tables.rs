@@ -69,6 +69,7 @@ pub fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ("backup schedule", backup_schedule),
         ("last scheduled backup", volume.schedules.backed_up_at.map(date)),
         ("parents", Some(volume.parents.join(" ")).filter(|parents| !parents.is_empty())),
+        ("moving to", volume.moving_to),
         ("flattening", volume.flattening.then(|| "yes".to_owned())),
         ("merging", volume.merging.then(|| "yes".to_owned())),
         ("groups", Some(groups.join(" "))),

@@ -105,6 +105,7 @@ fn serving(volume: VolumeId, generation: u64, step: Option<Move>) -> VolumeRepor
         remote_clients: 0,
         serial: 0,
         step,
+        has_opened: Default::default(),
     }
 }
 

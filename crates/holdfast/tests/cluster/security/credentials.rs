@@ -331,3 +331,33 @@ fn with_encryption_on_rotation_and_faults_under_load_lose_nothing() -> Result<()
     load.wait_for_service()?;
     load.conclude(cluster).map(drop)
 }
+
+#[test]
+fn a_former_managers_files_stop_writing_to_etcd_and_commands_go_on() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (etcd, kept) =
+        (ClusterFile::load(&cluster.dir().join("cluster.toml"))?.etcd, tempfile::tempdir()?);
+    let (certificate, key) = (kept.path().join("certificate"), kept.path().join("key"));
+    fs::copy(&etcd.certificate, &certificate)?;
+    fs::copy(&etcd.key, &key)?;
+    let members_that_take_them = || {
+        let takes_them = |endpoint: &&String| {
+            let mut put = Command::new("etcdctl");
+            put.args(["--command-timeout=3s", "--endpoints", endpoint, "--cacert"]).arg(&etcd.ca);
+            put.arg("--cert").arg(&certificate).arg("--key").arg(&key);
+            shell::run(put.args(["put", "probe", "1"])).is_ok()
+        };
+        etcd.endpoints.iter().filter(takes_them).count()
+    };
+    for (step, (command, expected)) in [("etcd", 3), ("etcd --retire", 0)].into_iter().enumerate() {
+        cluster.run(&format!("credential {command}"))?;
+        for member in ["etcd1", "etcd2", "etcd3"] {
+            cluster.kill(&[member])?;
+            cluster.start(&[member])?;
+        }
+        cluster.run("wait control-plane --timeout 60s")?;
+        cluster.run(&format!("volume create after{step} --size 1M"))?;
+        assert_eq!(members_that_take_them(), expected);
+    }
+    cluster.finish()
+}

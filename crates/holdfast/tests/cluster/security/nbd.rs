@@ -11,7 +11,7 @@ use holdfast_local::claim_address;
 use super::{await_audit, soon};
 use crate::gateway::replace_gateway;
 use crate::qemu::Qemu;
-use crate::support::{MIB, connect, expect_at, json, noise, refused, spec};
+use crate::support::{MIB, await_reload, connect, expect_at, json, noise, refused, spec};
 
 #[test]
 fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
@@ -63,9 +63,7 @@ fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
     let _waiting = shell::Running::start(&mut waiting)?;
     eventually("its write", || Ok(expect_at(&mut connect(&mine)?, 0, &[8; 4096]).ok()))?;
     // A reload keeps that connection, and must keep its certificate too.
-    let mut witness = connect(&mine)?;
-    gateway.signal(rustix::process::Signal::HUP)?;
-    eventually("the reload", || Ok(witness.flush().is_err().then_some(())))?;
+    await_reload(&mine, || gateway.signal(rustix::process::Signal::HUP))?;
     connect(&mine)?.flush()?;
     cluster.run("credential revoke nbd-client-backup")?;
     await_audit(&cluster, "nbd-client-backup", "to keep an NBD connection")?;

@@ -41,6 +41,16 @@ impl Client {
         self.poll(job, timeout, |it| self.show_job(&it.id), has_ended)
     }
 
+    /// Only begins it. With neither a pool nor a tier, the volume is spread within its own pool.
+    pub fn move_volume(
+        &self,
+        name: &str,
+        pool: Option<String>,
+        tier: Option<String>,
+    ) -> Result<JobInfo, Error> {
+        self.begin_job(name, &NewJob::Move { pool, tier })
+    }
+
     pub(super) fn begin_job(&self, volume: &str, job: &NewJob) -> Result<JobInfo, Error> {
         self.change(&Call::post(volume_path(volume, "/jobs"), job))
     }

@@ -5,6 +5,7 @@
 
 mod attachments;
 mod changes;
+mod choice;
 mod clock;
 mod confirmations;
 mod connector;
@@ -22,7 +23,7 @@ mod upgrades;
 mod workflows;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -270,6 +271,16 @@ impl Client {
         self.send(self.managers[0], &Call::get("revocations"), timeout).ok()?.ok()
     }
 
+    /// Likewise. A manager of release 3 lacks the route, and counts as having none.
+    pub fn marks(&self, timeout: Duration) -> Option<holdfast_map::ProgressMarks> {
+        match self.send(self.managers[0], &Call::get("marks"), timeout).ok()? {
+            Err(Error { kind: ErrorKind::Forbidden | ErrorKind::NotFound, .. }) => {
+                Some(Default::default())
+            }
+            marks => marks.ok(),
+        }
+    }
+
     pub fn start_scrub(&self) -> Result<u64, Error> {
         self.add(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
     }
@@ -348,37 +359,6 @@ impl Client {
         } else {
             Ok(Gathered { found, failures })
         }
-    }
-
-    /// Asks all at once, because a frozen manager accepts connections and then says nothing. One
-    /// that answers but is not ready is the last resort: it can still say what is wrong.
-    fn choose(&self) -> Result<SocketAddr, Error> {
-        let (sender, answers) = mpsc::channel();
-        for &manager in &self.managers {
-            let (client, sender) = (self.clone(), sender.clone());
-            thread::spawn(move || {
-                let answer = client.send::<IgnoredAny>(manager, &Call::get("ready"), READY_TIMEOUT);
-                drop(sender.send((manager, answer)));
-            });
-        }
-        drop(sender);
-        let (mut unready, mut failures) = (None, Vec::new());
-        for (manager, answer) in answers {
-            match answer {
-                Ok(Ok(_)) => return Ok(manager),
-                Ok(Err(_)) => unready = Some(manager),
-                Err(error) => failures.push(error),
-            }
-        }
-        if unready.is_none() && failures.iter().all(|it| it.kind == ErrorKind::Unauthorized) {
-            return Err(failures.swap_remove(0));
-        }
-        let mut failures: Vec<_> = failures.into_iter().map(|error| error.message).collect();
-        failures.sort();
-        unready.ok_or_else(|| {
-            let failures = failures.join("; ");
-            ErrorKind::Unavailable.because(format!("no manager answers ({failures}); start one"))
-        })
     }
 
     /// The outer error is for no answer, the inner for the manager's refusal.

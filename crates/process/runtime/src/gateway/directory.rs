@@ -325,6 +325,7 @@ mod tests {
             limits: Default::default(),
             serial: None.into(),
             reconnected_at_bytes: 0.into(),
+            bodies: Default::default(),
         }
     }
 

@@ -36,13 +36,13 @@ use mio::Waker;
 
 use self::directory::Directory;
 pub use self::directory::volume_at;
-use self::frontend::IdleConnection;
 use self::lane_loop::LaneLoop;
 pub use self::ledger::{forget_guests, is_in_use as is_memory_in_use};
 pub use self::notes::{NoteError, VERSION as NOTES_FORMAT};
 use self::remote::Knock;
 pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;
+use self::succession::Connections;
 /// For the fuzzer.
 #[doc(hidden)]
 pub use self::{ledger::Ledger, notes::recall as recall_notes};
@@ -111,15 +111,16 @@ struct Shared {
     /// One for each lane.
     doors: Vec<Door>,
     stopping: AtomicBool,
+    /// Set before that, if at all.
+    is_reloading: AtomicBool,
     migrations: Migrations,
     receipts: receipts::Bequest,
-    /// On their way from the last program to the lanes, or from the lanes to the next.
-    idle_connections: Mutex<Vec<IdleConnection>>,
+    connections: Mutex<Connections>,
 }
 
 impl Shared {
-    fn idle_connections(&self) -> MutexGuard<'_, Vec<IdleConnection>> {
-        self.idle_connections.lock().expect("a panic ends the process")
+    fn connections(&self) -> MutexGuard<'_, Connections> {
+        self.connections.lock().expect("a panic ends the process")
     }
 
     fn lane_of(&self, volume: VolumeId) -> usize {
@@ -148,7 +149,8 @@ impl Gateway {
         let keyring = cluster.keyring(Role::Hypervisor, &config.name)?;
         let limits = Limits::default();
         let host = SharedHost::open(&config.retain_dir, cluster.id, limits.region_bytes())?;
-        let (listeners, idle_connections) = succession::inherit();
+        let is_plain = config.nbd_listen.is_some() && matches!(config.nbd_access, NbdAccess::Plain);
+        let (listeners, connections) = succession::inherit(is_plain);
         let directory = Directory::open(&config.socket_dir, config.lanes, listeners)?;
         let listen =
             |address| listen(address).map_err(|source| GatewayError::Listen { address, source });
@@ -176,9 +178,10 @@ impl Gateway {
             keyring: keyring.clone(),
             doors,
             stopping: AtomicBool::new(false),
+            is_reloading: AtomicBool::new(false),
             migrations: Migrations::default(),
             receipts: receipts::Bequest::default(),
-            idle_connections: Mutex::new(idle_connections),
+            connections: Mutex::new(connections),
         });
         let _remote =
             tcp.map(|tcp| remote::offer(tcp, config.nbd_access, shared.clone())).transpose()?;
@@ -248,16 +251,17 @@ impl Gateway {
 
     /// Stops likewise, and becomes `program`, with the same arguments.
     pub fn replace_with(self, program: &Path) -> io::Result<Infallible> {
+        self.shared.is_reloading.store(true, Ordering::Relaxed);
         self.stop_lanes()?;
         if let Err(error) = self.shared.receipts.leave_at(&self.host.receipts_path(), program) {
             tracing::error!("the reload will lose the receipts: {error}");
         }
         let sockets = self.shared.directory.take_nbd_sockets();
-        Err(succession::exec(program, &sockets, &self.shared.idle_connections()))
+        Err(succession::exec(program, &sockets, &self.shared.connections()))
     }
 
     fn stop_lanes(&self) -> io::Result<()> {
-        self.shared.stopping.store(true, Ordering::Relaxed);
+        self.shared.stopping.store(true, Ordering::Release);
         self.shared.doors.iter().try_for_each(|door| door.waker.wake())?;
         let Err(mpsc::RecvError) = self.lanes.recv();
         Ok(())

@@ -206,6 +206,11 @@ impl Host for SharedHost {
         self.known().iter().copied().collect()
     }
 
+    /// Each new client is looked up, so this copies nobody else's.
+    fn notes_of(&self, guest: GuestId) -> Vec<Note> {
+        self.known().iter().filter(|it| it.guest == guest).copied().collect()
+    }
+
     fn put_note(&mut self, old: Option<Note>, new: Note) -> io::Result<()> {
         self.ledger.put(old.map(line_of).as_deref(), &line_of(new))?;
         let mut notes = self.known();

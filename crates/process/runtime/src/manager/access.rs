@@ -29,7 +29,7 @@ use crate::http_server::{Doorman, Peer};
 use crate::{Encryption, now};
 
 /// What managers ask each other. Those that start together must not wait for each other to answer.
-const AMONG_MANAGERS: [&str; 2] = ["/v1/ready", "/v1/revocations"];
+const AMONG_MANAGERS: [&str; 3] = ["/v1/ready", "/v1/revocations", "/v1/marks"];
 
 pub(super) struct Access {
     pub keyring: Arc<Keyring>,
@@ -121,8 +121,8 @@ impl Access {
 
     fn identify(&self, peer: &Peer, request: &Request) -> Result<Caller, Distrust> {
         let trust = self.keyring.trust();
-        if !peer.chain.is_empty() {
-            return Ok(Caller { certificate: trust.judge(&peer.chain)?, has_token: false });
+        if peer.has_certificate() {
+            return Ok(Caller { certificate: peer.judge(&trust)?, has_token: false });
         }
         let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
         let token = header.and_then(|it| it.strip_prefix("Bearer ")).ok_or(Distrust::Absent)?;

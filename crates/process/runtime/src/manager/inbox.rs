@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_manager::{Findings, api, etcd};
+use holdfast_map::ProgressMarks;
 use mio::{Registry, Token, Waker};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -31,6 +32,9 @@ pub enum Input {
     /// Answered with what hinders the manager, if anything.
     Ready(oneshot::Sender<Option<String>>),
     Credentials(oneshot::Sender<crate::api::Credentials>),
+    Marks(oneshot::Sender<ProgressMarks>),
+    /// Those of the manager with this index.
+    MarksOf(usize, ProgressMarks),
 }
 
 pub struct Inbox {

@@ -4,6 +4,7 @@
 //! Silence counts against a peer only if this process was running to hear it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Client as EtcdClient, Error};
@@ -30,7 +31,8 @@ pub async fn follow_manager(index: usize, cluster: ClusterFile, access: Arc<Acce
         let client = Client::with_keyring(&cluster, Ok(keyring.clone()));
         (keyring.changes(), client.of_each_manager().swap_remove(index))
     };
-    let mut kept = connect();
+    let (mut kept, has_given_marks) = (connect(), &AtomicBool::new(false));
+    let inbox = &core.clone();
     let probe = || {
         if kept.0 != keyring.changes() {
             kept = connect();
@@ -38,6 +40,7 @@ pub async fn follow_manager(index: usize, cluster: ClusterFile, access: Arc<Acce
         let client = kept.1.clone();
         let (access, is_first) = (access.clone(), std::mem::take(&mut is_first));
         async move {
+            let wants_marks = !has_given_marks.load(Ordering::Relaxed);
             let ask = move || {
                 let readiness = client.readiness(PATIENCE);
                 // etcd may be out of reach, or have lost them.
@@ -46,13 +49,20 @@ pub async fn follow_manager(index: usize, cluster: ClusterFile, access: Arc<Acce
                 if is_first {
                     access.note_manager_asked();
                 }
-                readiness
+                let marks = (wants_marks && readiness.is_ok()).then(|| client.marks(PATIENCE));
+                (readiness, marks.flatten())
             };
-            match spawn_blocking(ask).await {
-                Ok(Ok(Ok(()))) => PeerState::ready(),
-                Ok(Ok(Err(refusal))) => PeerCondition::NotReady.because(refusal.message),
-                Ok(Err(silence)) => PeerCondition::Silent.because(silence.message),
-                Err(_) => PeerState::default(),
+            let Ok((readiness, marks)) = spawn_blocking(ask).await else {
+                return PeerState::default();
+            };
+            if let Some(marks) = marks {
+                inbox.send(Input::MarksOf(index, marks)).await;
+                has_given_marks.store(true, Ordering::Relaxed);
+            }
+            match readiness {
+                Ok(Ok(())) => PeerState::ready(),
+                Ok(Err(refusal)) => PeerCondition::NotReady.because(refusal.message),
+                Err(silence) => PeerCondition::Silent.because(silence.message),
             }
         }
     };

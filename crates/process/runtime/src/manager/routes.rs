@@ -101,6 +101,8 @@ fn cluster(api: &mut Routes) {
     let revocations = async |Extension(access): Gate| Json(access.keyring.trust().revoked.clone());
     api.add("GET /v1/revocations", "revocations", "The serials that this manager refuses", revocations)
         .for_projects().gives::<Vec<Serial>>();
+    api.add("GET /v1/marks", "marks", "How far each group has got, for the other managers", marks)
+        .gives::<Vec<Value>>();
     api.add("GET /v1/openapi.json", "openapi", "This document", async || Json(openapi_document()))
         .for_projects().gives::<Value>();
     let status = |core, Query(StatusQuery { fresh })| call(core, Call::Status { fresh });
@@ -404,6 +406,12 @@ async fn credentials(core: Core) -> Response {
     let (reply, credentials) = oneshot::channel();
     core.sender.send(Input::Credentials(reply)).await;
     respond(credentials.await.map_err(|_| stopping()))
+}
+
+async fn marks(core: Core) -> Response {
+    let (reply, marks) = oneshot::channel();
+    core.sender.send(Input::Marks(reply)).await;
+    respond(marks.await.map_err(|_| stopping()))
 }
 
 async fn token(

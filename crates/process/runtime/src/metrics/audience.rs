@@ -20,10 +20,10 @@ pub enum Audience {
 impl Audience {
     /// A credential that does not do is refused, or its series would change their labels unnoticed.
     pub fn of(peer: &Peer, keyring: &Keyring) -> Result<Self, String> {
-        if peer.chain.is_empty() {
+        if !peer.has_certificate() {
             return Ok(Self::Anyone);
         }
-        let judged = keyring.trust().judge(&peer.chain);
+        let judged = peer.judge(&keyring.trust());
         match judged.map_err(|why| format!("the request is refused, because {why}"))?.identity.role
         {
             Role::Admin | Role::ReadOnly => Ok(Self::Operator),

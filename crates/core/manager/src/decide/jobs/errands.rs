@@ -35,6 +35,7 @@ pub fn begin(
             let layer = volume.map(|it| it.spec.layer).unwrap_or_default();
             Work::Delete { with_snapshots, purge, layer }
         }
+        NewJob::Move { .. } => unreachable!("a move needs no errand"),
         NewJob::Rename { to, .. } => Work::Rename { to },
         NewJob::Rollback { snapshot, id, token, purge, force } => {
             let gateway = volume.and_then(VolumeRecord::holding_gateway).filter(|_| !force);

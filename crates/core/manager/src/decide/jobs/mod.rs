@@ -3,17 +3,20 @@
 //! Invariant: a step and a cancellation change the same record, so only one of them takes effect.
 
 mod errands;
+mod moving;
 mod progress;
 
 use std::ops::Bound;
 
 use holdfast_block::VolumeId;
 
+pub use self::moving::awaited as awaited_by_move;
 use self::progress::describe;
 pub use super::job_ids::{Aim, JobId};
-use super::{Step, checks, clones, erasure, notices, projects, slots};
+use super::{Step, checks, clones, erasure, lookup, moves, notices, projects, slots};
+use crate::Config;
 use crate::api::{
-    Error, ErrorKind, JobInfo, JobListing, JobRequest, JobState, PAGE_ITEMS, Response,
+    Error, ErrorKind, JobInfo, JobListing, JobRequest, JobState, NewJob, PAGE_ITEMS, Response,
 };
 use crate::fleet::View;
 use crate::mirror::{Mirror, Scope, Work};
@@ -21,6 +24,7 @@ use crate::mirror::{Mirror, Scope, Work};
 /// `first` remembers what the call found on its first look.
 pub fn decide(
     view: View,
+    config: &Config,
     request: &JobRequest,
     entropy: u64,
     first: &mut Option<u64>,
@@ -40,7 +44,18 @@ pub fn decide(
             }));
         }
         JobRequest::Advance { id } => {
-            return Ok(advance(view, &parse(id)?, entropy)?.map(|()| Response::Done {}));
+            return Ok(advance(view, config, &parse(id)?, entropy)?.map(|()| Response::Done {}));
+        }
+        JobRequest::Begin { volume, job: NewJob::Move { pool, tier } } => {
+            let id = lookup::volume(view.map, volume)?.spec.id;
+            let step = moves::begin(
+                view,
+                config,
+                (volume, pool.as_deref(), tier.as_deref()),
+                entropy,
+                first,
+            )?;
+            step.map(|body| JobId::Volume(id, Aim::Move(body)))
         }
         JobRequest::Begin { volume, job } => errands::begin(view, (volume, job), entropy, first)?,
         JobRequest::Remove { place } => notices::begin_removal(view, place)?.map(JobId::Remove),
@@ -76,6 +91,16 @@ pub fn due_errands(map: &Mirror, first: VolumeId) -> impl Iterator<Item = JobId>
     ids.filter_map(|&id| Some(JobId::Volume(id, Aim::of(errands::due(map, &map.volumes[&id])?))))
 }
 
+pub fn due_moves(view: View) -> impl Iterator<Item = JobId> {
+    let due = view
+        .map
+        .moving
+        .iter()
+        .map(|id| &view.map.volumes[id])
+        .filter(move |it| moves::due(view, it).is_some());
+    due.filter_map(|it| Some(JobId::Volume(it.spec.id, Aim::Move(it.moving()?.id))))
+}
+
 pub fn due_removals(view: View) -> impl Iterator<Item = JobId> {
     let is_empty = move |scope: &&Scope| {
         erasure::copies_in(view, scope).0 == 0 && !erasure::may_have_lost_blocks(view, scope)
@@ -83,10 +108,14 @@ pub fn due_removals(view: View) -> impl Iterator<Item = JobId> {
     view.map.notices.removing.iter().filter(is_empty).cloned().map(JobId::Remove)
 }
 
-fn advance(view: View, id: &JobId, entropy: u64) -> Result<Step<()>, Error> {
+fn advance(view: View, config: &Config, id: &JobId, entropy: u64) -> Result<Step<()>, Error> {
     Ok(match id {
         JobId::Remove(scope) if view.map.notices.removing.contains(scope) => {
             notices::remove(view, &scope.place(), false)?.map(drop)
+        }
+        JobId::Volume(id, Aim::Move(_)) => {
+            let edit = view.map.volumes.get(id).and_then(|it| moves::advance(view, config, it));
+            edit.map_or(Step::Done(()), Step::Edit)
         }
         _ => {
             let volume = id.volume().and_then(|id| view.map.volumes.get(&id));
@@ -121,6 +150,7 @@ fn cancel(view: View, id: &JobId) -> Result<Step<()>, Error> {
     Ok(match aim {
         Aim::Snapshot(_) => return refuse("give the snapshot up with `holdfast snapshot delete`"),
         Aim::Flatten => clones::cancel_flattening(view, volume)?.map(drop),
+        Aim::Move(_) => moves::cancel(map, volume)?,
         Aim::Import => {
             let layer = volume.spec.layer;
             errands::by_force(

@@ -6,13 +6,14 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, VolumeId};
 
+use super::moving;
 use crate::api::{JobInfo, JobState};
 use crate::decide::job_ids::{Aim, JobId};
 use crate::decide::{endings, erasure, lookup, names};
 use crate::fleet::View;
 use crate::mirror::{Leftovers, Mirror, Scope, VolumeRecord};
 
-enum Progress {
+pub(super) enum Progress {
     Awaits(String),
     Ended { is_done: bool },
     Unknown,
@@ -42,6 +43,7 @@ fn of_volume(map: &Mirror, volume: &VolumeRecord) -> impl Iterator<Item = JobId>
     let others = [
         map.errand_of(volume).map(Aim::of),
         history.flattening.then_some(Aim::Flatten),
+        volume.moving().map(|it| Aim::Move(it.id)),
         (history.merging.is_some() || history.leftovers == Leftovers::Checking)
             .then_some(Aim::Merge),
         names::is_of_an_import(&volume.spec.name).then_some(Aim::Import),
@@ -57,7 +59,7 @@ pub fn describe(view: View, id: &JobId) -> JobInfo {
         JobId::Remove(scope) => (scope.place().to_string(), of_removal(view, scope)),
         JobId::Scrub(round) => ("every drive".to_owned(), of_scrub(view, *round)),
         JobId::Volume(id, aim) => match volume {
-            Some(volume) => (volume.own_name().to_owned(), of_aim(view.map, volume, aim)),
+            Some(volume) => (volume.own_name().to_owned(), of_aim(view, volume, aim)),
             None => (id.to_string(), once_purged(view.map, *id, aim)),
         },
     };
@@ -69,7 +71,18 @@ pub fn describe(view: View, id: &JobId) -> JobInfo {
     };
     let project = volume.map(|it| it.tenancy.project.clone());
     let place = if let JobId::Drain(it) | JobId::Remove(it) = id { Some(it.place()) } else { None };
+    let is_its_move = |it: &&VolumeRecord| {
+        it.history
+            .last_move
+            .as_ref()
+            .is_some_and(|last| *id == JobId::Volume(it.spec.id, Aim::Move(last.id)))
+    };
     JobInfo {
+        copied: volume.filter(is_its_move).and_then(|it| moving::copied(view, it)),
+        cancelled_because: volume
+            .filter(is_its_move)
+            .and_then(moving::why_given_up)
+            .map(String::from),
         id: id.to_string(),
         kind: id.kind().to_owned(),
         subject,
@@ -123,7 +136,8 @@ fn of_scrub(view: View, round: u64) -> Progress {
     }
 }
 
-fn of_aim(map: &Mirror, volume: &VolumeRecord, aim: &Aim) -> Progress {
+fn of_aim(view: View, volume: &VolumeRecord, aim: &Aim) -> Progress {
+    let map = view.map;
     let (history, gateway) = (&volume.history, lookup::gateway_name(map, volume));
     let is_done = match aim {
         Aim::Flatten if history.flattening && volume.is_attached() => {
@@ -136,6 +150,7 @@ fn of_aim(map: &Mirror, volume: &VolumeRecord, aim: &Aim) -> Progress {
                 None => "the managers' next step to be saved".into(),
             });
         }
+        Aim::Move(body) => return moving::progress(view, volume, *body),
         Aim::Flatten => history.parents.is_empty(),
         Aim::Delete if volume.trashed.is_some() => true,
         Aim::Rename(to) if volume.own_name() == to => true,
@@ -150,6 +165,9 @@ fn of_aim(map: &Mirror, volume: &VolumeRecord, aim: &Aim) -> Progress {
                     "gateway {gateway} to save the writes of {}",
                     it.own_name()
                 ));
+            }
+            Some(_) if volume.spec.second_home().is_some_and(|it| it.from <= Some(*top)) => {
+                return Progress::Awaits("the volume's move to end".into());
             }
             Some(it) if *top >= history.sealed_below => {
                 return Progress::Awaits(format!("its groups to seal {}", it.own_name()));

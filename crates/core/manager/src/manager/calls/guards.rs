@@ -9,7 +9,7 @@ use holdfast_map::PoolId;
 use holdfast_wire::catalog::Subject;
 
 use super::{Call, FirstLook};
-use crate::api::{DEFAULT_PROJECT, Error, ErrorKind, JobRequest, Request, TrashRequest};
+use crate::api::{DEFAULT_PROJECT, Error, ErrorKind, JobRequest, NewJob, Request, TrashRequest};
 use crate::decide::attachments::gateways;
 use crate::decide::bars::{self, Bar};
 use crate::decide::jobs::{Aim, JobId};
@@ -31,6 +31,9 @@ impl Call {
         match request {
             Request::FinishUpgrade(_) => unsaved(Key::ActiveRelease),
             Request::Pool(request) => map.lock_on_pool(PoolId::named(request.pool_changed()?)),
+            Request::Job(JobRequest::Begin { volume, job: NewJob::Move { .. } }) => {
+                unsaved(Key::Volume(map.volume_named(volume)?.spec.id))
+            }
             Request::Revoke { serials } => {
                 unsaved(Key::Revoked).filter(|_| serials.iter().all(|it| map.revoked.contains(it)))
             }
@@ -105,7 +108,7 @@ impl Call {
     fn judged_as(&self, map: &Mirror) -> Cow<'_, Request> {
         let id = match &self.request {
             Request::Job(JobRequest::Begin { volume, job }) => {
-                return Cow::Owned(job.main_step(volume));
+                return job.main_step(volume).map_or(Cow::Borrowed(&self.request), Cow::Owned);
             }
             Request::Job(
                 JobRequest::Show { id } | JobRequest::Cancel { id } | JobRequest::Advance { id },
@@ -147,7 +150,10 @@ impl Call {
 
     /// Whether it may still make this edit.
     pub fn check_in_time(&self, view: View, edit: &Edit) -> Result<(), Error> {
-        self.seen.map_or(Ok(()), |seen| late_calls::check(view, &self.request, edit, seen))
+        match self.seen {
+            Some(seen) => late_calls::check(view, &self.request, edit, seen),
+            None => late_calls::check_token_would_be_known(view.map, &self.request),
+        }
     }
 
     /// Has the call undo no later request, and no earlier one undo it.

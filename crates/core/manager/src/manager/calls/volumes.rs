@@ -43,10 +43,6 @@ pub fn decide(
         Request::MoveToTrash { name, id, with_snapshots } => {
             trash::delete(view, (name, id), *with_snapshots, false)?.map(done)
         }
-        Request::ListSlowCommits { name } => {
-            let volume = lookup::volume(map, name)?.spec.id;
-            Step::Done(Response::SlowCommits(view.fleet.slow_commits.list(view.now, map, volume)))
-        }
         Request::CheckDelete { name, with_snapshots } => {
             trash::check_may_go(lookup::volume(map, name)?, *with_snapshots)?;
             Step::Done(Response::Done {})

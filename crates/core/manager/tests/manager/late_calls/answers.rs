@@ -121,24 +121,16 @@ fn one_projects_token_is_nothing_to_another() {
     run(&mut world, [new_project("acme"), Request::Create(new), purge("new"), in_acme]);
 }
 
-fn repeat_a_rollback_after(others: u64) {
+#[test]
+fn a_rollback_relies_on_its_token_only_while_none_is_forgotten() {
     let mut world = world_with("db");
     run(&mut world, [take("db@s")]);
-    (0..=others).for_each(|token| drop(world.volume(0, rollback("db@s", token))));
+    (0..256).for_each(|token| drop(world.volume(0, rollback("db@s", token))));
     let before = show(&mut world).generation;
     assert_eq!(world.volume(0, rollback("db@s", 0)).generation, before, "it was made again");
-}
-
-#[test]
-fn a_rollbacks_token_outlasts_hundreds_more() {
-    repeat_a_rollback_after(255);
-}
-
-/// No record can keep every token. A repeat with `holdfast-seen` is refused however late it is.
-#[test]
-#[should_panic(expected = "it was made again")]
-fn known_bug_a_token_is_forgotten_in_the_end() {
-    repeat_a_rollback_after(256);
+    let seen = super::revision(&mut world);
+    world.call_as_of(0, rollback("db@s", 256), seen).unwrap();
+    assert_eq!(refusal(&mut world, rollback("db@s", 0)), ErrorKind::Invalid);
 }
 
 #[test]

@@ -132,12 +132,12 @@ fn trust_in_a_copy_whose_seal_has_rotted_keeps_the_longer_history() {
     }
 }
 
-/// Release 2's messages do not say that a doubt comes of damage.
 #[test]
-#[should_panic(expected = "writes that may be saved are taken back")]
-fn known_bug_trust_takes_back_doubted_writes_under_release_2() {
+fn trust_keeps_doubted_writes_in_an_unfinished_upgrade_too() {
     let record = GroupRecord { trusted: Some(A), ..record(&[A, B, C], &[]) };
-    let (short, long) = (copy(5, 2), copy(7, 0));
+    let oldest = holdfast_format::Release::PREVIOUS;
+    let short: ReplicaInfo = oldest.decode(&oldest.encode(&sealing(copy(5, 2))).unwrap()).unwrap();
+    let long = copy(7, 0);
     let trusted = ReplicaInfo { unbroken: true, ..short.clone() };
     let chosen = source(&record, &[(A, &trusted), (B, &short), (C, &long)], C, &[C]).unwrap();
     assert_eq!(chosen.drive, C, "writes that may be saved are taken back");

@@ -7,6 +7,7 @@ use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
 
 use super::cataloguer::Cataloguer;
 use super::fences::Fences;
+use super::giver::Giver;
 use super::layer_tasks::LayerTasks;
 use super::lease::Lease;
 use super::reads::{self, GuestRead, Judges, Reads, Right};
@@ -24,6 +25,7 @@ pub struct Serving {
     pub reads: Reads,
     pub layer_tasks: LayerTasks,
     pub cataloguer: Cataloguer,
+    pub giver: Giver,
     pub roster: Roster,
     pub checks: Checks,
 }
@@ -110,6 +112,7 @@ impl Serving {
                 streams.forget_deleted(cx, volume);
             }
         }
+        self.giver.advance(cx, sequencer, fences);
         if reads.is_waiting() {
             reads.advance(cx, &mut Judges { sequencer, lease, streams, fences }, damage);
             // A repair may have completed the merge that a write was waiting for.
@@ -171,6 +174,7 @@ impl Serving {
         if self.sequencer.room() == Room::Plenty {
             cx.local.reservations.reserve_used.remove(&cx.route.record.id);
         }
+        self.layer_tasks.tick(cx);
         self.sequencer.tick(cx);
         self.roster.tick(cx, &mut self.sequencer);
         self.is_busy()
@@ -182,6 +186,7 @@ impl Serving {
         self.checks.is_waiting()
             || is_waiting
             || self.cataloguer.is_waiting()
+            || self.giver.is_busy()
             || self.reads.in_store_since().is_some()
             || !self.sequencer.is_idle()
             || self.roster.is_busy(&self.sequencer)

@@ -7,7 +7,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 
 use holdfast_nbd::server::Session;
 use holdfast_vhost::Closer;
@@ -72,6 +72,10 @@ impl Drop for Wary {
 }
 
 impl Socket for Wary {
+    fn plain(&self) -> Option<BorrowedFd<'_>> {
+        self.socket.as_ref()?.plain()
+    }
+
     fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
         let (room, mut none) = (session.input_room(), RecvAncillaryBuffer::default());
         let seen =

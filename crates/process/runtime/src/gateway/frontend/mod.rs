@@ -6,6 +6,7 @@
 mod descriptors;
 mod idle;
 mod nbd;
+mod passed;
 mod socket;
 mod translate;
 mod vhost_user;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use holdfast_block::Time;
 use holdfast_gateway::{Asked, ClientId, Completion, Lane};
-use holdfast_nbd::server::Export;
+use holdfast_nbd::server::{Export, Suspended};
 use holdfast_vhost::{Closer, Migrations};
 use mio::net::UnixStream;
 use mio::{Registry, Token};
@@ -24,6 +25,7 @@ use mio::{Registry, Token};
 pub use self::descriptors::refuse as refuse_descriptors;
 pub use self::idle::IdleConnection;
 pub use self::nbd::{Buffered, MOST_BUFFERED_BYTES, Negotiated};
+pub use self::passed::{PassedClient, PassedConnection};
 pub use self::translate::{ByFullName, contexts, departed, export, is_departed};
 
 const REQUESTS_PER_TURN: usize = 128;
@@ -50,6 +52,11 @@ pub trait Frontend: Send {
 
     /// Another handle on a connection over TCP, if the client is owed nothing for what has been read from it.
     fn idle_socket(&self) -> Option<io::Result<OwnedFd>> {
+        None
+    }
+
+    /// Another handle on the connection, and all that another program needs to go on with it, if one could.
+    fn suspend(&self) -> Option<io::Result<(OwnedFd, Suspended)>> {
         None
     }
 

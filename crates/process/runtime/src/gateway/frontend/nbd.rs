@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_gateway::{Asked, Completion, Lane, Receipt};
-use holdfast_nbd::server::{Event, Export, Limits, Session};
+use holdfast_nbd::server::{Event, Export, Limits, Session, Suspended};
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
@@ -58,9 +58,9 @@ struct Nbd {
 
 /// A client whose handshake has begun on another thread, and has got as far as its choice.
 pub struct Negotiated {
-    socket: Box<dyn Socket>,
-    session: Session,
-    asked: Asked,
+    pub(super) socket: Box<dyn Socket>,
+    pub(super) session: Session,
+    pub(super) asked: Asked,
 }
 
 impl Negotiated {
@@ -77,11 +77,14 @@ impl Negotiated {
 
 pub fn open(socket: UnixStream, mut seat: Seat) -> io::Result<Box<dyn Frontend>> {
     seat.export.multi_conn = seat.is_seen || seat.export.read_only;
-    let socket: Box<dyn Socket> = match descriptors::are_refused(&socket) {
+    start(guard(socket, &seat), Session::new(Limits::default()), None, seat)
+}
+
+pub(super) fn guard(socket: UnixStream, seat: &Seat) -> Box<dyn Socket> {
+    match descriptors::are_refused(&socket) {
         true => Box::new(socket),
         false => Box::new(Wary::new(socket, seat.closer.clone())),
-    };
-    start(socket, Session::new(Limits::default()), None, seat)
+    }
 }
 
 fn start(
@@ -232,6 +235,14 @@ impl Frontend for Nbd {
         let has_read_all = self.session.wants_input() && !self.may_have_input;
         let is_idle = has_read_all && self.tickets.is_empty() && !self.has_output();
         self.socket.tcp().filter(|_| is_idle).map(|it| it.as_fd().try_clone_to_owned())
+    }
+
+    fn suspend(&self) -> Option<io::Result<(OwnedFd, Suspended)>> {
+        // Nothing would keep others out meanwhile, and its client must learn of that.
+        let socket =
+            self.socket.plain().filter(|_| !matches!(self.asked, Some(Asked::Alone(_))))?;
+        let session = self.session.suspend().filter(|_| !self.half_closed)?;
+        Some(socket.try_clone_to_owned().map(|socket| (socket, session)))
     }
 
     fn input(&self) -> Input {

@@ -6,7 +6,7 @@
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 use holdfast_nbd::server::Session;
@@ -29,6 +29,11 @@ pub trait Socket: Write + Source + Send {
         None
     }
 
+    /// Unless it is encrypted.
+    fn plain(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
     /// Has the connection fail soon if its other end has gone without a word.
     fn probe(&self) -> io::Result<()> {
         self.tcp().map_or(Ok(()), probe)
@@ -40,6 +45,10 @@ pub trait Socket: Write + Source + Send {
 }
 
 impl Socket for UnixStream {
+    fn plain(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
+    }
+
     fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
         session.receive(self.as_fd())
     }
@@ -54,6 +63,10 @@ impl Socket for UnixStream {
 }
 
 impl Socket for TcpStream {
+    fn plain(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
+    }
+
     fn tcp(&self) -> Option<&TcpStream> {
         Some(self)
     }

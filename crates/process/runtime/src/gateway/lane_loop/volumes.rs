@@ -24,7 +24,7 @@ const EX_CONFIG: i32 = 78;
 pub struct Exported {
     pub export: Export,
     pub serial: String,
-    reconnected_at_bytes: u64,
+    pub reconnected_at_bytes: u64,
     pub clients: BTreeSet<Token>,
     pub closer: Closer,
     pub buffered: Buffered,

@@ -22,7 +22,7 @@ pub fn add(api: &mut Routes) {
     api.add("POST /v1/jobs/{job}/cancel", "cancelJob", "Cancel a job. The answer says if it was done already", cancel)
         .for_projects().gives::<JobInfo>();
     let begin = move |core, Path(volume), Json(job)| ask(core, JobRequest::Begin { volume, job });
-    let summary = "Delete, rename, roll back or flatten it, with any detach or attach that this needs";
+    let summary = "Delete, rename, roll back, flatten or move it, with any detach or attach that this needs";
     api.add("POST /v1/volumes/{volume}/jobs", "beginJob", summary, begin)
         .for_projects().takes::<NewJob>().gives::<JobInfo>();
     for kind in [PlaceKind::Drive, PlaceKind::Server, PlaceKind::Rack] {

@@ -48,7 +48,8 @@ fn an_object_that_was_moved_and_not_pruned_needs_no_room_for_a_second_copy() {
         }
         let merge = Some(LayerMerge::Merge([LayerId(0), LayerId(1)].into_iter().collect()));
         let (volume, ended, sealed_below) = (VolumeId(1), Default::default(), LayerId(2));
-        let task = LayerTask { volume, shape: 1, ended, sealed_below, merge };
+        let task =
+            LayerTask { volume, shape: 1, ended, sealed_below, merge, carry: Default::default() };
         let mut merger = LayerMerger::start(task).unwrap();
         let (mut fences, mut damage) = (Default::default(), Damage::default());
         let has_finished = (0..50).any(|_| {
@@ -87,7 +88,8 @@ fn a_merge_moves_many_objects_in_a_barrier_and_prunes_each_only_after_it() {
     }
     let merge = Some(LayerMerge::Merge((0..3).map(LayerId).collect()));
     let (volume, ended, sealed_below) = (VolumeId(1), Default::default(), LayerId(3));
-    let task = LayerTask { volume, shape: 1, ended, sealed_below, merge };
+    let task =
+        LayerTask { volume, shape: 1, ended, sealed_below, merge, carry: Default::default() };
     let mut merger = LayerMerger::start(task).unwrap();
     let (mut fences, mut damage) = (Default::default(), Damage::default());
     let (mut moved, mut pruned, mut pruned_in) = (std::collections::BTreeMap::new(), 0, None);

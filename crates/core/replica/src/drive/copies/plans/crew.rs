@@ -100,8 +100,14 @@ impl Crew {
     pub fn write(&mut self) {
         self.written += 1;
         let (volume, sealed_below) = (VolumeId(1), LayerId(self.written));
-        let task =
-            LayerTask { volume, shape: 0, ended: Default::default(), sealed_below, merge: None };
+        let task = LayerTask {
+            volume,
+            shape: 0,
+            ended: Default::default(),
+            sealed_below,
+            merge: None,
+            carry: Default::default(),
+        };
         for (it, copies) in &mut self.drives {
             copies.with(&mut it.shared, GROUP, |roles, _| roles.handle_layer_task(task.clone()));
         }

@@ -1,0 +1,143 @@
+//! What a move costs, in virtual time, and the ways in which one must not harm its guest.
+
+use std::time::Duration;
+
+use holdfast_manager::api::{JobInfo, JobRequest, JobState, NewJob, Request, Response};
+
+use crate::Failure;
+use crate::dice::millis;
+use crate::guest::Workload;
+use crate::pools::SECOND;
+use crate::world::{MachineId, Role, World};
+
+const STRETCH: Duration = Duration::from_secs(8);
+
+impl World<'_> {
+    /// It is in the quick pool.
+    fn with_a_database(seed: u64) -> Result<Self, Failure> {
+        let mut world = World::beside_a_slow_pool(seed)?;
+        world.unmeasured_pool = None;
+        world.add_guests(1, "default", Workload::database())?;
+        world.run_for(STRETCH)?;
+        Ok(world)
+    }
+
+    fn job(&mut self, request: JobRequest) -> Result<JobInfo, Failure> {
+        let Response::Job(job) = self.call(Request::Job(request))? else { panic!("it is no job") };
+        Ok(job)
+    }
+
+    fn begin_move(&mut self, pool: &str) -> Result<String, Failure> {
+        let job = NewJob::Move { pool: Some(pool.to_owned()), tier: None };
+        self.job(JobRequest::Begin { volume: "vol0".to_owned(), job }).map(|it| it.id)
+    }
+
+    fn await_job(&mut self, id: &str) -> Result<JobState, Failure> {
+        self.insist("a move does not end", |world| {
+            let state = world.job(JobRequest::Show { id: id.to_owned() })?.state;
+            Ok(Some(state).filter(|&it| it != JobState::Running))
+        })
+    }
+
+    fn servers_of_the_second_pool(&self) -> Vec<MachineId> {
+        self.machines_of(Role::Server).split_off(3)
+    }
+
+    fn longest_wait(&mut self) -> Duration {
+        std::mem::take(&mut self.disks[0].longest_wait)
+    }
+
+    fn carried(&self) -> u64 {
+        let shards = self.processes.iter().filter_map(|it| match &it.core {
+            Some(crate::world::Core::Shard(shard)) => Some(shard.rare_paths()),
+            _ => None,
+        });
+        shards.flatten().filter(|it| it.0 == "blocks carried to a new body").map(|it| it.1).sum()
+    }
+}
+
+#[test]
+fn a_move_keeps_commits_within_twice_the_slower_pools_and_no_request_waits_30_ms()
+-> Result<(), Failure> {
+    for seed in [1, 3, 5] {
+        let mut world = World::with_a_database(seed)?;
+        let moving = |world: &mut World, pool| {
+            world.longest_wait();
+            let there_and_then = |it: &mut World| {
+                let id = it.begin_move(pool)?;
+                assert_eq!(it.await_job(&id)?, JobState::Done);
+                Ok(())
+            };
+            Ok::<_, Failure>((world.commit_p99(there_and_then)?, world.longest_wait()))
+        };
+        let there = moving(&mut world, SECOND)?;
+        let calm = world.commit_p99(|it| it.run_for(STRETCH))?;
+        let back = moving(&mut world, "default")?;
+        println!(
+            "seed {seed}: calm {calm:?}, p99 and longest wait there {there:?} and back {back:?}"
+        );
+        assert!([there, back].iter().all(|it| it.0 <= calm * 2 && it.1 <= millis(30)));
+        world.calm()?;
+        world.judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_move_costs_by_the_data_and_not_by_the_size() -> Result<(), Failure> {
+    let mut costs = Vec::new();
+    for size_bytes in [16 << 30, 8 << 40] {
+        let mut world = World::with_a_database(1)?;
+        world.call(Request::Resize { name: "vol0".to_owned(), size_bytes })?;
+        world.nemesis.guests_rest = true;
+        world.run_for(STRETCH)?;
+        let (began, id) = (world.now, world.begin_move(SECOND)?);
+        assert_eq!(world.await_job(&id)?, JobState::Done);
+        costs.push((world.carried(), world.now - began));
+    }
+    println!("operations and time: {costs:?}");
+    assert!(costs[0].0 > 0 && costs[1].0 <= costs[0].0 + 2 && costs[1].1 <= costs[0].1 * 2);
+    Ok(())
+}
+
+#[test]
+fn a_goal_that_goes_dark_before_the_turn_keeps_no_guest_waiting() -> Result<(), Failure> {
+    let mut world = World::with_a_database(1)?;
+    let id = world.begin_move(SECOND)?;
+    assert!(world.run_until(STRETCH, |it| it.carried() > 0)?);
+    world.longest_wait();
+    world.servers_of_the_second_pool().into_iter().for_each(|it| world.cut_for(it, STRETCH));
+    let answers = world.disks[0].answers;
+    world.run_for(STRETCH / 2)?;
+    assert!(world.disks[0].answers > answers + 1000);
+    assert!(world.longest_wait() <= millis(30));
+    world.run_for(STRETCH)?;
+    assert_eq!(world.await_job(&id)?, JobState::Done);
+    world.calm()?;
+    world.judge()
+}
+
+#[test]
+fn a_clone_and_an_export_that_miss_the_whole_move_wait_and_then_read_on() -> Result<(), Failure> {
+    let mut world = World::with_a_database(1)?;
+    let (snapshot, host) = (world.take_snapshot_of(0)?, world.machines_of(Role::Gateway)[0]);
+    world.insist("no snapshot", |it| Ok(it.confirm_snapshots()?.then_some(())))?;
+    assert!(world.clone_from(snapshot, host)?);
+    // The clone's would soon have overwritten all that it has from its parent.
+    world.stop_guests(|_| true);
+    world.back_up(snapshot, host)?;
+    world.detach(0, false)?;
+    let wall = world.build_wall(&[host], &world.machines_of(Role::Manager), (true, true));
+    world.undo_after(STRETCH * 2, wall);
+    let (began, id) = (world.now, world.begin_move(SECOND)?);
+    assert_eq!(world.await_job(&id)?, JobState::Done);
+    assert!(world.now - began < STRETCH);
+    world.start_guest(1, host);
+    world.attach(0, host, false)?;
+    world.settle_archive()?;
+    world.judge()?;
+    assert!(
+        world.into_tally().count("lane", "gateway: clone's read followed its parent's move") > 0
+    );
+    Ok(())
+}

@@ -33,3 +33,10 @@ Two servers on a machine of six cores cannot each carry 6,667 commits a second, 
 1. On 30 machines, do two such pools carry their full share, and with how many shards? Do the staged faults work with pools?
 2. On 300, does the bare program carry 2 million, and does Holdfast?
 3. At 70% of that, what do a limp, a rack's cut and the site's cut cost, and is every promise kept?
+
+## On 60 machines, with the release's own build
+
+No run on many machines has had the gates for late machines and the managers' turns together, or a clean start beyond 30 servers. The borrowed time that is left allows four pools of 15.
+
+1. Do 60 servers carry their full share of 400,000 commits a second, and has the p99 of 3 s fallen?
+2. At 70% of that, through a limp, a rack's cut and the site's, is every promise kept, and are guests served within 30 s?

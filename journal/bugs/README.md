@@ -24,6 +24,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [`backup run` found nothing due with a hypervisor's credential](backup-run-is-blind-on-a-hypervisor.md)
 - [Backups passed to a later project of the name](backups-pass-to-a-later-project.md)
 - [One bad edit would have crashed every manager](bad-edit-crashes-every-manager.md)
+- [One bad sector made a drive limp](bad-sector-makes-a-drive-limp.md)
 - [The balancer of a large cluster moved groups in circles](balancer-moves-in-circles.md)
 - [A bare name over TCP entered the next volume of that name](bare-name-enters-the-next-volume.md)
 - [`bench` overwrote a volume's data without `--force`](bench-overwrites-data-unforced.md)

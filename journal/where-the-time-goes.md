@@ -1,6 +1,54 @@
 # Where a fleet's time goes
 
-One table for each run at full size. [The questions](questions-for-release-4.md) were written first.
+One table for each large run. [The questions](questions-for-release-4.md) were written first.
+
+## Release 4, as four pools on 60 machines
+
+**60 servers carried 98% of their full share: 393,700 of 400,000 commits a second.** The p99 was 5.2 s. Offered a million, they slowed down and stayed whole. No promise was broken in any step.
+
+The build was 1542fb84d, and the machines were like those below. Too little borrowed time was left for 300, so **the managers' remedy is still untried at full size.** Each figure is from one run, and triples are the median machine, the one at 90%, and the last.
+
+| Phase | The limit, `bare_commits` | Holdfast |
+|---|--:|--:|
+| 7,680 groups founded and balanced, s | Not counted | 10 |
+| 8,000 volumes created and attached, s | Not counted | 29 for the last |
+| Clients opened, s | Under 1 | 0.17 / 0.24 / 0.38 |
+| Offered 400,000: carried each second | 400,000 | 393,700 |
+| p50, ms | 14 / 18 / 84 | 97 / 129 / 545 |
+| p99, ms | 93 / 471 / 558 | 249 / 5,505 / 12,648 |
+| Changes proposed | None needed | 2,090 |
+| Offered 1,000,000: carried each second | 767,000 | **663,000** |
+| Changes proposed | None needed | 132, with one takeover |
+
+The overload came last, with dead drives and a fifth of the groups degraded. Its rate is the gateways' count of writes in those 12 s. The generators counted 745,000, which includes commits that ended later. Under it, guests made hardly any empty flushes.
+
+| Each machine at 400,000, in cores | The limit | Holdfast |
+|---|--:|--:|
+| The server | 0.49 / 0.54 / 0.58, for everything | 1.97 / 2.07 / 2.15 |
+| The gateway | | 0.57 / 0.61 / 0.67 |
+| The generator | | 0.42 / 0.44 / 0.45 |
+| All that was busy, with the tunnels | 2.1 / 2.3 / 2.8 | 4.4 / 4.6 / 4.7 |
+| Taken by the host | 0.2 / 1.2 / 1.4 | 0.2 / 0.9 / 1.3 |
+| On disk | None | None |
+| Packets sent each second; MB | 36,900; 83 | 33,200; 92 |
+| The busiest manager | | 0.49 |
+
+- **The machines mostly waited.** The slowest commits spent 42% of their time in the network, 40% in the gateway's line, 14% at drives and 4% in failovers.
+- **The last were one pool.** It had the eight worst machines, and 14 of the worst 20. Hosts took about a core from each of the worst two, which also ran two of its servers. So we suspect that a slow server still narrows its pool's gateways. That was not traced.
+- **The tail has not fallen.** The median machine's p99 is 2.7 times the bare program's, and the p99 of all is above the 3 s that 30 machines had.
+- **One manager took half a core for 60 servers,** where the aim is a quarter for 300. So we expect 300 still to saturate it.
+
+The faults were staged at 280,000 a second. The cuts dropped 2,200 writes, tore 664 and left 648 unreadable, and 515,000 requests were judged.
+
+| Commits that were due while | Each second | p50, ms | p99, s |
+|---|--:|--:|--:|
+| All was calm | 279,100 | 71 | 1.4 |
+| A server limped | 278,500 | 72 | 2.0 |
+| A rack was dark | 279,700 | 74 | 41, since some were still waiting when the site went dark |
+| The site had returned, without 7 of 720 drives | 404,800 | 99 | 33 |
+
+Commits flowed again within 2 s of the return. It took 20 s until 99% of the volumes had no request older than a second, and 53 s for all. Three groups had one drive left, and waited for `trust-survivor`, which the script gives after 35 s.
+The longest request took 63 s, of which 22 were the site's darkness. After a second cut, of gateways and guests too, half of the gateways served within 11.3 s, and all within 17.6.
 
 ## Release 4, as 20 pools on 300 machines
 

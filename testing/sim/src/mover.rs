@@ -9,6 +9,7 @@ use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::Manager;
 use holdfast_manager::api::{DEFAULT_POOL, JobRequest, NewJob, Request};
 
+use crate::Profile;
 use crate::dice::{micros, millis};
 use crate::errands::Purpose;
 use crate::pools::SECOND;
@@ -43,6 +44,7 @@ impl World<'_> {
     pub(crate) fn wake_mover(&mut self) {
         self.mover.rests = false;
         if self.scenario.has_moves
+            && self.scenario.profile != Profile::MovePlots
             && !self.disks.is_empty()
             && !std::mem::replace(&mut self.mover.is_awake, true)
         {

@@ -278,7 +278,7 @@ impl<'a> World<'a> {
         self.work()?;
         self.perform(Deed::DeleteSnapshot)?;
         let pruned = self.dice.within(1..=2);
-        self.run_until(millis(10_000), |world| world.objects_pruned() >= pruned)?;
+        self.run_until(millis(10_000), |world| world.count_in_shards("object pruned") >= pruned)?;
         let events = self.dice.scale(4, 60);
         self.rush(events)?;
         self.cut_power(c);
@@ -289,11 +289,13 @@ impl<'a> World<'a> {
         self.settle_archive()
     }
 
-    /// By the servers that are running, since they started.
-    fn objects_pruned(&self) -> u64 {
-        let shards = (0..self.slots.len()).filter_map(|slot| self.bay_of(slot));
-        let paths = shards.flat_map(|(shard, _)| shard.rare_paths());
-        paths.filter(|&(name, _)| name == "object pruned").map(|(_, count)| count).sum()
+    /// How often the servers that are running have taken a rare path, since they started.
+    pub(super) fn count_in_shards(&self, path: &str) -> u64 {
+        let shards = self.processes.iter().filter_map(|it| match &it.core {
+            Some(crate::world::Core::Shard(shard)) => Some(shard.rare_paths()),
+            _ => None,
+        });
+        shards.flatten().filter(|&(name, _)| name == path).map(|(_, count)| count).sum()
     }
 
     fn witness_is_an_old_image(&mut self, [_, b, c]: Cast) -> Result<(), Failure> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_manager::api::{JobInfo, JobRequest, JobState, NewJob, Request, Response};
+use holdfast_manager::api::{JobState, Request};
 
 use crate::Failure;
 use crate::dice::millis;
@@ -22,23 +22,6 @@ impl World<'_> {
         Ok(world)
     }
 
-    fn job(&mut self, request: JobRequest) -> Result<JobInfo, Failure> {
-        let Response::Job(job) = self.call(Request::Job(request))? else { panic!("it is no job") };
-        Ok(job)
-    }
-
-    fn begin_move(&mut self, pool: &str) -> Result<String, Failure> {
-        let job = NewJob::Move { pool: Some(pool.to_owned()), tier: None };
-        self.job(JobRequest::Begin { volume: "vol0".to_owned(), job }).map(|it| it.id)
-    }
-
-    fn await_job(&mut self, id: &str) -> Result<JobState, Failure> {
-        self.insist("a move does not end", |world| {
-            let state = world.job(JobRequest::Show { id: id.to_owned() })?.state;
-            Ok(Some(state).filter(|&it| it != JobState::Running))
-        })
-    }
-
     fn servers_of_the_second_pool(&self) -> Vec<MachineId> {
         self.machines_of(Role::Server).split_off(3)
     }
@@ -48,11 +31,7 @@ impl World<'_> {
     }
 
     fn carried(&self) -> u64 {
-        let shards = self.processes.iter().filter_map(|it| match &it.core {
-            Some(crate::world::Core::Shard(shard)) => Some(shard.rare_paths()),
-            _ => None,
-        });
-        shards.flatten().filter(|it| it.0 == "blocks carried to a new body").map(|it| it.1).sum()
+        self.count_in_shards("blocks carried to a new body")
     }
 }
 

@@ -94,8 +94,8 @@ The others below were weighed on paper.
 
 Why had the originals been overwritten, when [a rule](bugs/intact-copy-is-overwritten-by-two-images.md) already guarded against that? It went by `settled`, which is saved up to a second late, and not at all once writes stop.
 
-What is left: [a rollback in place](../docs/limits.md#every-drive-is-rolled-back). And after a false `--newest`, an original that writes still wait for can be recruited by a lone duplicate, if it
-knows of no settled write that the duplicate lacks. Another original is then left alone.
+What is left: [a rollback in place](../docs/limits.md#every-drive-is-rolled-back). After a false `--newest`, a lone duplicate could also recruit an original that writes still waited for, and overwrite it.
+That has [since been fixed](bugs/lone-copy-overwrites-an-original.md).
 
 The tests' own rollbacks renamed an image over the drive, which now makes a duplicate. One of them stalled for that reason, so they now rewrite the same file.
 

@@ -209,6 +209,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [A limping server that led all its busy groups was not found](limping-leader-is-timed-by-nobody.md)
 - [Slow drives left a group without a witness](limping-witnesses.md)
 - [`local remove` blamed a server when etcd was slow](local-remove-blames-a-silent-etcd.md)
+- [A lone copy overwrote a returning original](lone-copy-overwrites-an-original.md)
 - [A long vhost-user request stopped its queue for ever](long-request-stops-its-queue.md)
 - [A loss was advised as an earlier witness returned](loss-advised-as-an-earlier-witness-returns.md)
 - [A lost and a rotten last write overrule the late third](lost-and-rotten-last-write.md)

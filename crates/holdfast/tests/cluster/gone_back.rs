@@ -59,7 +59,7 @@ pub fn confirm_the_map_from_one_drive(cluster: &Cluster) -> Result<()> {
     })
 }
 
-fn await_stall(cluster: &Cluster, words: &str) -> Result<()> {
+pub fn await_stall(cluster: &Cluster, words: &str) -> Result<()> {
     eventually(&format!("status to say {words:?}"), || {
         let mut problems = cluster.status().into_iter().flat_map(|it| it.problems);
         Ok(problems.any(|it| it.what.contains(words)).then_some(()))

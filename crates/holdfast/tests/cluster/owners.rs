@@ -265,6 +265,10 @@ fn originals_that_return_one_at_a_time_after_a_false_word_lose_nothing() -> Resu
     for (clone, name) in clones.into_iter().zip(SERVERS) {
         drop(clone);
         cluster.start(&[name])?;
+        if name == SERVERS[0] {
+            // It stands aside for 4 s more if it first asks while a group is changing its primary.
+            crate::gone_back::await_stall(&cluster, "have lost saved writes")?;
+        }
         // Long enough to be let in, and to be overwritten.
         std::thread::sleep(Duration::from_secs(5));
     }

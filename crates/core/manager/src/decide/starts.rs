@@ -65,7 +65,8 @@ pub fn enrol(view: View, shard: ShardId, enrolment: &Enrolment) -> Step<FromMana
 fn standing(view: View, known: &DriveRecord, said: &Enrolment) -> Standing {
     let needs_original = |group: &GroupRecord| match view.stall(group.id) {
         _ if group.is_new() || !group.may_hold_blocks(said.drive) => false,
-        Some(Stall::NoSecondCopy { survivor, .. }) => !view.is_up(*survivor),
+        // A lone survivor overwrites its recruit, and a displaced drive may have saved writes that its copy lacked.
+        Some(Stall::NoSecondCopy { survivor, .. }) if said.is_duplicate => !view.is_up(*survivor),
         _ => !view.is_serving(group),
     };
     let mut groups = view.map.groups_listing(said.drive).map(|id| &view.map.groups[&id]);

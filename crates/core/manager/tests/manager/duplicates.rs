@@ -26,10 +26,15 @@ fn standing_of_a_duplicate(others_run: bool) -> Standing {
 }
 
 fn standing_of(others_run: bool, change: impl FnOnce(&mut Bay)) -> Standing {
+    standing_beside([others_run; 2], change)
+}
+
+/// The first server's drive returns, changed. `others_run` says which of the other two servers do.
+fn standing_beside(others_run: [bool; 2], change: impl FnOnce(&mut Bay)) -> Standing {
     let mut world = after_a_fifth_start();
     world.servers[0].up = false;
     world.run(5);
-    world.servers.iter_mut().skip(1).for_each(|it| it.up = others_run);
+    world.servers.iter_mut().skip(1).zip(others_run).for_each(|(it, runs)| it.up = runs);
     world.run(5);
     let bay = &mut world.servers[0].bays[0];
     bay.known_starts = None;
@@ -121,6 +126,17 @@ fn a_displaced_drive_stands_aside_too_unless_an_operator_has_vouched_for_it() {
     ] {
         let change = |it: &mut Bay| (it.medium, it.past, it.starts) = (Medium(7), past, starts);
         assert_eq!(standing_of(others_run, change), expected, "{past:?} {starts}");
+    }
+}
+
+/// The survivor may be a copy that was falsely adopted as the newest, and would overwrite it.
+#[test]
+fn a_lone_survivor_is_given_a_duplicate_but_no_displaced_drive() {
+    for others_run in [[true, false], [false, true]] {
+        let displaced =
+            |it: &mut Bay| (it.medium, it.past, it.starts) = (Medium(7), Past::Recorded, 4);
+        assert_eq!(standing_beside(others_run, displaced), Standing::OriginalIsNeeded);
+        assert_eq!(standing_beside(others_run, |it| it.is_duplicate = true), Standing::Clear);
     }
 }
 

@@ -207,8 +207,8 @@ pub fn advice_on_duplicate(config: &Config, slot: &str) -> String {
 pub fn advice_on_displaced(config: &Config, slot: &str) -> String {
     format!(
         "a copy of it has run in its place, and may have later writes. Start the server that has the \
-         copy, and nothing is lost. To go back to this one, stop this server, {}, and accept the \
-         loss. Every write that was saved on the copy is then lost",
+         copy, and nothing is lost. To go back to this one, stop this server and all that have such \
+         copies, {}, and accept the loss. Every write that was saved on the copy is then lost",
         command("adopt --newest", config, slot)
     )
 }

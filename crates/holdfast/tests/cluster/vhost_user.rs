@@ -1,5 +1,6 @@
 //! vhost-user-blk on a running cluster, with a real guest and with our own client.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
@@ -203,8 +204,7 @@ fn writes_wait_for_space() -> Result<()> {
 
 #[test]
 fn a_snapshot_has_all_of_a_write_that_waits_for_space_or_none() -> Result<()> {
-    // Now and then a round has no write half done at the snapshot's instant, and shows nothing.
-    (0..3).try_for_each(|_| snapshot_beside_half_refused_writes(false))
+    snapshot_beside_half_refused_writes(false)
 }
 
 #[test]
@@ -218,13 +218,23 @@ fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
     let mut cluster = Cluster::up(Spec { drives_per_server: 4, drive_bytes: 64 << 20, ..spec() })?;
     cluster.run("balancer pause")?;
     let uri = cluster.volume("disk", "--size 1G")?;
-    let mut hog = connect(&cluster.volume("hog", "--size 8G")?)?;
+    let mut hog = connect(&cluster.volume("hog", "--size 4T")?)?;
     let groups =
         json(&cluster, "volume show hog")?["groups"].as_array().context("no groups")?.len();
+    // Otherwise managers spread it over more groups within seconds, and its drives have room again.
+    let all = json(&cluster, "status")?["groups"]["total"].as_u64().context("no total")?;
+    ensure!(2 * groups as u64 > all, "the hog could be spread");
     let objects = (0..100).map(|row| row * groups * MIB);
     let mut places = objects.flat_map(|start| (start..start + MIB).step_by(HALF));
-    let refused = places.find(|&at| hog.write(at as u64, vec![1; HALF]).is_err());
-    refused.context("the drives should be full")?;
+    // A little room comes back in the first seconds after a refusal.
+    let mut is_refused = |at| {
+        (0..16).all(|_| {
+            let is_refused = hog.write(at as u64, vec![1; HALF]).is_err();
+            std::thread::sleep(Duration::from_millis(if is_refused { 250 } else { 0 }));
+            is_refused
+        })
+    };
+    places.find(|&at| is_refused(at)).context("the drives should be full")?;
     hog.disconnect();
 
     let (mut disk, mut reader) = (Client::connect(&socket(&uri))?, connect(&uri)?);
@@ -243,11 +253,10 @@ fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
         Ok(found?.iter().filter(|data| data[0] != data[2 * HALF - 1]).count())
     };
     // A read would wait for the other half. So each half has its offset in it, and is sought on the drives.
-    let mut earlier = Vec::new();
-    eventually("a write to stay half done", || {
-        std::thread::sleep(Duration::from_secs(1));
-        let mut landed = std::collections::HashSet::new();
-        for drive in cluster.drive_paths()? {
+    let drives = cluster.drive_paths()?;
+    let half_done = || -> Result<BTreeSet<u64>> {
+        let mut landed = BTreeSet::new();
+        for drive in &drives {
             let medium = std::fs::read(drive)?;
             let ours = medium.chunks(BLOCK).filter(|block| block[..8] == [2; 8]);
             landed.extend(
@@ -255,9 +264,13 @@ fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
             );
         }
         let is_half = |at: &u64| landed.contains(at) != landed.contains(&(at + HALF as u64));
-        let stays = earlier.iter().any(is_half);
-        earlier = starts.iter().copied().filter(is_half).collect();
-        Ok(stays.then_some(()))
+        Ok(starts.iter().copied().filter(is_half).collect())
+    };
+    let mut before = BTreeSet::new();
+    eventually("a write to stay half done", || {
+        std::thread::sleep(Duration::from_secs(1));
+        let earlier = std::mem::replace(&mut before, half_done()?);
+        Ok((!before.is_disjoint(&earlier)).then_some(()))
     })?;
 
     let mut creating = cluster.command("snapshot create disk@s").spawn()?;
@@ -274,6 +287,8 @@ fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
     if restarts {
         disk.reconnect(eventually("the socket", || Ok(UnixStream::connect(socket(&uri)).ok()))?)?;
     }
+    let after = half_done()?;
+    ensure!(!before.is_disjoint(&after), "no write has stayed half done beside the snapshot");
     cluster.run("volume delete hog --force --purge")?;
     await_answers(&mut disk, starts.len())?;
     ensure!(creating.wait()?.success(), "the snapshot was not taken");

@@ -11,7 +11,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use holdfast_manager::api::{Attach, SnapshotName};
+use holdfast_manager::api::{Attach, ErrorKind, SnapshotName};
 use holdfast_manager::synthetic::snapshot_name;
 use holdfast_nbd::client::{self as nbd, Options, Uri};
 use holdfast_runtime::ClusterFile;
@@ -95,7 +95,12 @@ pub fn run(plan: &Plan) -> Result<Report> {
     })?;
     client.wait_control_plane(PATIENCE, |_| {})?;
     in_parallel(CALLERS, 0..ATTACHED.min(plan.volumes), |number| {
-        Ok(client.attach(&name_of(number), Attach::default(), PATIENCE).map(drop)?)
+        // This is not timed. After those writes, a busy machine's managers can lag for longer than a client waits.
+        let attach = || match client.attach(&name_of(number), Attach::default(), PATIENCE) {
+            Err(error) if error.kind == ErrorKind::Unavailable => Err(error.into()),
+            outcome => Ok(Some(outcome)),
+        };
+        Ok(eventually("a volume to be attached", attach)?.map(drop)?)
     })?;
 
     say("cutting the whole site's power");

@@ -14,158 +14,39 @@ import os
 import random
 import re
 import shutil
+import signal
 import socket
-import ssl
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import urllib.request
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import urlsplit
 
-from disks import BLOCK, ZEROS, Disk, Model, contents
+from cluster import DIR, MIB, NBD_PORT, Cluster, drives_holding, wait_until, write_text
+from disks import BLOCK, ZEROS, Disk, Model
 
-HERE = Path(__file__).resolve().parent
-# Both end up in the stored bytes. Each release's cluster has an address of its own in this network, so a copy that
-# dials it finds nobody, and copies of different releases can run side by side.
-DIR, NETWORK = Path("/tmp/holdfast-golden"), "127.0.51"
-NBD_PORT = 10809
 AWAY = "server1"
+# The drives of all these are declared to tear cleanly. Groups of the pool `default` mix both kinds.
+FAST = ["server7", "server8", "server9"]
+SHADOWED = ["server5", *FAST]
 A_LIFETIME = "36500d"
 BACKED_UP = ["tenant@full", "tenant@increment"]
-MIB = 1 << 20
 LEFT_OUT = ["./logs/*", "./run/*", "./etcd/*/member", "./host/host.so", "./host/*.sh", "*.sock", "*.vblk", "*.counters"]
 
 
-class Cluster:
-    """A running cluster, and what its manifest will say."""
-
-    def __init__(self, program: Path) -> None:
-        self.program = program
-        version = subprocess.check_output([program, "--version"], text=True)
-        self.address = f"{NETWORK}.{re.findall(r'release ([0-9]+)', version)[0]}"
-        self.models: dict[str, Model] = {}
-        self.guests: list[dict[str, Any]] = []
-        self.put_away: list[dict[str, Any]] = []
-        self.repeats: list[dict[str, Any]] = []
-        self.connected: list[Disk] = []
-
-    def run(self, arguments: str, *more: str) -> str:
-        command = [str(self.program), "--cluster", str(DIR / "cluster.toml"), *arguments.split(), *more]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-
-    def ask(self, arguments: str) -> Any:
-        return json.loads(self.run(arguments, "--json"))
-
-    def post_once(self, path: str, body: dict[str, Any], refusal: str) -> None:
-        """A call with a token. Its repeat must be refused in these words."""
-        manager = next(process for process in self.ask("local ps") if process["role"] == "manager")
-        tls = ssl.create_default_context(cafile=DIR / "authority/ca.pem")
-        tls.load_cert_chain(DIR / "credentials/admin-root.pem")
-        url, headers = f"https://{manager['addresses'][1]}{path}", {"content-type": "application/json"}
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
-        direct.open(urllib.request.Request(url, json.dumps(body).encode(), headers)).close()
-        self.repeats.append({"path": path, "body": body, "refusal": refusal})
-
-    def start(self, memory: Path) -> None:
-        for name in ["memory", "drives"]:
-            (memory / name).mkdir(mode=0o700)
-            (DIR / name).symlink_to(memory / name)
-        write_text(DIR / "host/proc/sys/kernel/random/boot_id", "00000000-0000-4000-8000-000000000001\n")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", DIR / "host/host.so", HERE / "host.c"], check=True)
-        # Only the first gateway listens on TCP, and only here: a copy could not know that the port is free.
-        tcp = f"{self.address}:{NBD_PORT}"
-        listen = f'case $4 in */gateway1.toml) set -- "$@" --nbd-plain --nbd-listen {tcp} ;; esac\n'
-        write_text(DIR / "host/on-host.sh", listen + (HERE / "on-host.sh").read_text())
-        self.run(
-            f"local up --detach --dir {DIR} --servers-per-rack 2 --shards-per-server 2 --gateways 2 "
-            "--drive-size 64M --drive-kind sim --sim-latency 2ms --set gateway.lanes=2",
-            "--role-exec=gateway=sh host/on-host.sh",
-            "--role-exec=server=env LD_PRELOAD=host/host.so",
-            "--set=server.host-id=golden",
-            *(f"--rack-address=rack{rack}={self.address}" for rack in (1, 2, 3)),
-        )
-
-    def create(self, name: str, mib: int = 16, options: str = "") -> None:
-        self.run(f"volume create {name} --size {mib}M {options}")
-        self.models[name] = Model(mib * MIB // BLOCK)
-
-    def snapshot(self, *names: str) -> None:
-        self.run("snapshot create", *names)
-        self.models.update({name: self.models[name.split("@")[0]].copy() for name in names})
-
-    def bring_back(self, name: str, command: str, model: Model) -> None:
-        """The volume can be read only after the command."""
-        self.put_away.append({"name": name, "command": command, "runs": model.runs()})
-
-    def clone(self, snapshot: str, name: str) -> None:
-        self.run(f"volume clone {snapshot} {name}")
-        self.models[name] = self.models[snapshot].copy()
-
-    @contextlib.contextmanager
-    def tool(self, name: str) -> Iterator[Disk]:
-        """A program that is no virtual machine, and hangs up."""
-        disk = self._open(name, self.run(f"volume uri {name}"), "nbd")
-        with disk.link:
-            yield disk
-
-    def guest(self, name: str, front_end: str = "nbd", gateway: str = "gateway1", incoming: bool = False) -> Disk:
-        """What a gateway takes for a QEMU, which runs for as long as its folder is in host/proc."""
-        uri, pid = self.run(f"volume uri {name} --gateway {gateway}"), 4_000_000 + len(self.guests)
-        words = ["qemu-system-x86_64", "-drive", f"file={socket_of(uri, front_end)}", *["-incoming", "defer"] * incoming]
-        started_in_ticks = int(time.clock_gettime(time.CLOCK_BOOTTIME) * 100)
-        write_text(DIR / f"host/proc/{pid}/cmdline", "".join(f"{word}\0" for word in words))
-        write_text(DIR / f"host/proc/{pid}/stat", f"{pid} (qemu-system-x86) S {'0 ' * 18}{started_in_ticks} 0\n")
-        role = "destination" if incoming else "holder"
-        self.guests.append({"pid": pid, "volume": name, "uri": uri, "front_end": front_end, "role": role})
-        self.connected.append(self.dial(len(self.guests) - 1))
-        self.connected[-1].call("read", 0, 1)
-        return self.connected[-1]
-
-    def dial(self, number: int) -> Disk:
-        guest = self.guests[number]
-        write_text(DIR / "host/caller", str(guest["pid"]))
-        disk = self._open(guest["volume"], guest["uri"], guest["front_end"])
-        (DIR / "host/caller").unlink()
-        return disk
-
-    def redial(self, disk: Disk) -> Disk:
-        number = self.connected.index(disk)
-        disk.link.close()
-        self.connected[number] = self.dial(number)
-        return self.connected[number]
-
-    def was_deposed(self, disk: Disk) -> None:
-        try:
-            disk.call("read", 0, 1)
-        except OSError:
-            self.guests[self.connected.index(disk)]["role"] = "deposed"
-        else:
-            sys.exit("a guest that should be deposed can still read")
-
-    def _open(self, name: str, uri: str, front_end: str) -> Disk:
-        link = socket.socket(socket.AF_UNIX)
-        link.connect(str(socket_of(uri, front_end)))
-        export = urlsplit(uri).path[1:] if front_end == "nbd" else None
-        write_through = "@" not in name and self.ask(f"volume show {name}")["cache"] == "write-through"
-        return Disk(self.models[name], link, export, write_through)
-
-
-def write_text(path: Path, text: str) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_text(text)
-
-
-def socket_of(uri: str, front_end: str) -> Path:
-    return Path(parse_qs(urlsplit(uri).query)["socket"][0]).with_suffix(".sock" if front_end == "nbd" else ".vblk")
-
-
-def drives_holding(tag: str, block: int) -> list[str]:
-    return [drive.name for drive in sorted(DIR.glob("drives/*.img")) if contents(tag, block) in drive.read_bytes()]
+def add_a_pool(cluster: Cluster) -> None:
+    cluster.run("pool create fast-1 --tier nvme")
+    for rack in (1, 2, 3):
+        cluster.run(f"local add --rack rack{rack} --pool fast-1 --drives 1")
+    cluster.run("wait healthy")
+    cluster.run("local stop", *SHADOWED)
+    drives = [str(drive) for server in SHADOWED for drive in DIR.glob(f"drives/{server}-*.img")]
+    cluster.run("drive set --tears cleanly", *drives)
+    cluster.run("local start", *SHADOWED)
+    cluster.run("wait balanced")
 
 
 def store_layers(cluster: Cluster) -> None:
@@ -253,6 +134,38 @@ def store_tenants(cluster: Cluster) -> None:
     cluster.bring_back("named", f"volume release {attachment}", cluster.models.pop("named"))
 
 
+def store_pools(cluster: Cluster) -> None:
+    """A quota for a tier, and a volume that has moved beneath its snapshot and its clone."""
+    cluster.run("project set acme --tier-quota nvme=8M")
+    cluster.create("tiered", 4, "--project acme --tier nvme --hypervisor gateway1")
+    cluster.refused["volume create too-large --size 5M --project acme --tier nvme"] = "quota"
+    cluster.create("promoted", 4)
+    with cluster.tool("promoted") as disk:
+        disk.scatter("promoted-snapshot", 0)
+        cluster.snapshot("promoted@before")
+        cluster.clone("promoted@before", "left-behind")
+        disk.scatter("promoted-before", 3)
+        cluster.run("volume move promoted --tier nvme")
+        disk.scatter("promoted-after", 6)
+
+
+def store_sets(cluster: Cluster) -> None:
+    """Volumes that are backed up together, from snapshots that the backups own, and others that are scheduled so."""
+    for name in ["set-db", "set-wal"]:
+        cluster.create(name, 2)
+        with cluster.tool(name) as disk:
+            disk.scatter(name, 0)
+    cluster.run(f"backup create set-db set-wal --to file://{DIR}/backups")
+    # Either one brings the other.
+    for named, other in itertools.permutations(["set-db", "set-wal"]):
+        restore = f"backup restore --together {named} --suffix=-with-{named} --from file://{DIR}/backups"
+        cluster.bring_back(f"{other}-with-{named}", restore, cluster.models[other])
+    for name in ["scheduled-db", "scheduled-wal"]:
+        cluster.create(name, 1)
+    for kind in ["snapshot", "backup"]:
+        cluster.run(f"{kind} schedule scheduled-db scheduled-wal --every {A_LIFETIME} --keep 3")
+
+
 def store_unfinished_work(cluster: Cluster) -> None:
     """Tokens whose volumes have moved or gone, and imports that have stopped half way."""
     for token, (name, fate) in enumerate([("moved", "is now in another project"), ("purged", "has been purged")], 1):
@@ -272,7 +185,11 @@ def store_unfinished_work(cluster: Cluster) -> None:
 
 
 def store_credentials(cluster: Cluster) -> None:
-    cluster.run(f"credential rotate --all --valid-for {A_LIFETIME}")
+    """The first authority and its key to the permits are retired. The second is replaced, and still trusted."""
+    rotate = f"credential rotate --authority --valid-for {A_LIFETIME}"
+    cluster.run(rotate)
+    wait_until("the new credentials", lambda: subprocess.call(cluster.command("credential revoke --superseded")) == 0)
+    cluster.run(rotate)
     confined = ["nbd-client backup --volume db", "project acme", "backup nightly --volume tenant"]
     for holder in ["admin former", "read-only monitor", *confined]:
         cluster.run(f"credential issue {holder} --valid-for {A_LIFETIME}")
@@ -298,6 +215,8 @@ def start_guests(cluster: Cluster) -> dict[str, Disk]:
     cluster.create("write-through", options="--cache write-through")
     writers["write-through"] = cluster.guest("write-through")
 
+    writers["tiered"] = cluster.guest("tiered")
+
     cluster.create("remote")
     export = urlsplit(cluster.run("volume uri remote")).path[1:]
     link = socket.create_connection((cluster.address, NBD_PORT))
@@ -315,6 +234,37 @@ def start_guests(cluster: Cluster) -> dict[str, Disk]:
     return writers
 
 
+def cut_one_server_during_moves(cluster: Cluster) -> dict[str, Disk]:
+    """A move neither turns nor ends while its goal lacks a copy. One is caught before its turn, and one after."""
+    writers = {}
+    for name in ["turned", "unturned"]:
+        cluster.create(name, options="--pool fast-1")
+        writers[name] = cluster.guest(name, gateway="gateway2")
+        writers[name].scatter(f"{name}-before", 0)
+        cluster.moving[name] = "default"
+
+    def waits_for(job: str, words: str) -> None:
+        wait_until(f"`{words}`", lambda: words in (cluster.ask(f"job show {job}")["waiting_for"] or ""))
+
+    # Each round of copying begins with a report of the gateway's, so stopping that holds a move back.
+    job = cluster.run("volume move turned --pool default --no-wait")
+    waits_for(job, "its data to be copied")
+    cluster.send(signal.SIGSTOP, "gateway2")
+    waits_for(job, "to save its writes")
+    cluster.run("volume move unturned --pool default --no-wait")
+    cluster.run(f"local power-cut {AWAY} --seed 1")
+    waits_for(job, "to serve with three copies")
+    cluster.send(signal.SIGCONT, "gateway2")
+    return writers
+
+
+def check_the_moves(cluster: Cluster) -> None:
+    for name, has_turned in [("turned", True), ("unturned", False)]:
+        is_in_fast = {drive.split("-")[0] in FAST for drive in drives_holding(f"{name}-while-away", 2)}
+        if is_in_fast != {not has_turned} or not cluster.ask(f"volume show {name}")["moving_to"]:
+            sys.exit(f"{name} is not at the intended stage of its move; try again")
+
+
 def describe(cluster: Cluster) -> dict[str, Any]:
     """Fields of `--json` that must never change."""
 
@@ -322,15 +272,19 @@ def describe(cluster: Cluster) -> dict[str, Any]:
         return [{key: entry[key] for key in keys} for entry in cluster.ask(listing)]
 
     # Any schedule takes another snapshot some day.
-    of_snapshots = [f"snapshot list {name}" for name in cluster.models if "@" not in name and name != "scheduled"]
-    of_tenants = ["project", "labels", "serial", "schedules", "unfinished", "backup_folders"]
+    of_snapshots = [f"snapshot list {name}" for name in cluster.models if not re.search("@|^scheduled", name)]
+    of_tenants = ["project", "labels", "serial", "schedules", "scheduled_with", "unfinished", "backup_folders"]
+    of_places = ["gateway", "pool", "tier"]
+    volumes = pick("volume list", "name", "id", "size_bytes", "cache", "limits", "parents", *of_places, *of_tenants)
+    for volume in volumes:
+        if volume["name"] in cluster.moving:
+            del volume["pool"], volume["tier"]
     return {
-        "volume list": pick(
-            "volume list", "name", "id", "size_bytes", "cache", "limits", "gateway", "parents", *of_tenants
-        ),
+        "volume list": volumes,
+        "pool list": pick("pool list", "name", "tier"),
         "project list": pick("project list", "name", "id", "quota", "trash_seconds"),
         "trash list": pick("trash list", "name", "id", "project", "size_bytes", "deleted_at", "kept_until"),
-        **{it: pick(it, "volume", "name", "size_bytes", "unix_time", "clones") for it in of_snapshots},
+        **{it: pick(it, "volume", "name", "size_bytes", "unix_time", "clones", "owner") for it in of_snapshots},
         "credential list": pick("credential list", "identity", "serial", "expires", "volumes", "revoked"),
     }
 
@@ -348,7 +302,7 @@ def keep_busy(name: str, disk: Disk) -> None:
 def cut_under_load(cluster: Cluster, writers: dict[str, Disk]) -> None:
     """The gateways die too, but their host's memory stays."""
     names = [process["name"] for process in cluster.ask("local ps") if process["role"] != "etcd"]
-    busy = ["db", "clone", "write-through", "remote"]
+    busy = ["db", "clone", "write-through", "remote", "tiered"]
     load = [threading.Thread(target=keep_busy, args=(name, writers[name]), daemon=True) for name in busy]
     for thread in load:
         thread.start()
@@ -361,7 +315,9 @@ def cut_under_load(cluster: Cluster, writers: dict[str, Disk]) -> None:
     retained = list(itertools.product(["retained-nbd", "retained-vhost-user"], [2, 1027, 3333]))
     for name, block in retained:
         writers[name].write(f"{name}-unsaved", block, 2)
-    cluster.run("local power-cut --seed 1", *names)
+    cluster.send(signal.SIGSTOP, *names)
+    cluster.run("local power-cut --seed 1 --clean", *SHADOWED)
+    cluster.run("local power-cut --seed 1", *(name for name in names if name not in SHADOWED))
     for thread in load:
         thread.join()
     for path in faults:
@@ -372,14 +328,17 @@ def cut_under_load(cluster: Cluster, writers: dict[str, Disk]) -> None:
 
 def fill(cluster: Cluster) -> dict[str, Any]:
     cluster.run("project set default --keep-trash 0s")
+    add_a_pool(cluster)
     store_layers(cluster)
     store_tenants(cluster)
+    store_pools(cluster)
+    store_sets(cluster)
     store_unfinished_work(cluster)
     store_credentials(cluster)
     writers = start_guests(cluster)
     cluster.run("scrub --wait")
 
-    cluster.run(f"local power-cut {AWAY} --seed 1")
+    writers |= cut_one_server_during_moves(cluster)
     for name, disk in writers.items():
         disk.scatter(f"{name}-while-away", 2)
     cluster.snapshot("db@while-away")
@@ -388,13 +347,16 @@ def fill(cluster: Cluster) -> dict[str, Any]:
     if min(copies) < 3 or not cluster.ask("status")["groups"]["degraded"]:
         sys.exit("no witness stands in for the server that is away")
 
+    check_the_moves(cluster)
+
     listings = describe(cluster)
     cut_under_load(cluster, writers)
     disks = {name: model.runs() for name, model in cluster.models.items()}
     stored = {"listings": listings, "guests": cluster.guests, "disks": disks, "put_away": cluster.put_away}
     if len(list(DIR.glob("state/*.marks"))) != 3:
         sys.exit("a manager has saved no marks")
-    return {"folder": str(DIR), "away": AWAY, "repeats": cluster.repeats, **stored}
+    stored |= {"repeats": cluster.repeats, "moving": cluster.moving, "shadowed": SHADOWED, "refused": cluster.refused}
+    return {"folder": str(DIR), "away": AWAY, **stored}
 
 
 def save_etcd(cluster: Cluster) -> None:

@@ -19,8 +19,10 @@ use twox_hash::XxHash3_64;
 
 use crate::input::{Input, Met};
 
-/// Enough to reach the rarest variant many times.
+/// Enough to reach every type many times.
 const CANDIDATES: u64 = 20_000;
+/// A freeze tries up to so many further lots of them, until it has the rarest variant too.
+const LOTS: u64 = 100;
 /// Beyond these, a value is kept only if it has a variant that none before had.
 const ALWAYS_KEPT: usize = 200;
 const INPUT_WORDS: u64 = 64;
@@ -31,7 +33,7 @@ const ADVICE: &str = "What a frozen release stored must open for ever. Wrap a ne
 /// Panics unless every frozen release's values of this name are still read as they were meant.
 pub fn values<T: Serialize + DeserializeOwned>(name: &str) {
     for (release, text) in frozen(name, freeze::<T>) {
-        let today = BTreeSet::from_iter(candidates::<T>(release).flat_map(|(_, met)| met));
+        let today = BTreeSet::from_iter(candidates::<T>(release, 0).flat_map(|(_, met)| met));
         let mut unclaimed =
             BTreeSet::from_iter(today.iter().map(|it| (it.kind(), it.name, it.parts)));
         // The longest choose first, or a type could claim a namesake that has all its parts and more.
@@ -102,8 +104,11 @@ fn check_order(
 }
 
 /// Always the same ones, for as long as the type is.
-fn candidates<T: DeserializeOwned>(release: Release) -> impl Iterator<Item = (T, BTreeSet<Met>)> {
-    (0..CANDIDATES).filter_map(move |seed| {
+fn candidates<T: DeserializeOwned>(
+    release: Release,
+    lot: u64,
+) -> impl Iterator<Item = (T, BTreeSet<Met>)> {
+    (lot * CANDIDATES..(lot + 1) * CANDIDATES).filter_map(move |seed| {
         let words =
             (0..INPUT_WORDS).map(|at| XxHash3_64::oneshot_with_seed(seed, &at.to_le_bytes()));
         // Larger bytes would ask for long lists and strings, which show nothing more.
@@ -116,15 +121,19 @@ fn candidates<T: DeserializeOwned>(release: Release) -> impl Iterator<Item = (T,
 
 fn freeze<T: Serialize + DeserializeOwned>(release: Release) -> String {
     let (mut values, mut all) = (BTreeSet::new(), BTreeSet::new());
-    for (value, met) in candidates::<T>(release) {
-        if values.len() < ALWAYS_KEPT || !met.is_subset(&all) {
-            values.insert(format!("value {}\n", hex::encode(release.encode(&value).unwrap())));
-            all.extend(met);
+    for lot in 0.. {
+        for (value, met) in candidates::<T>(release, lot) {
+            if values.len() < ALWAYS_KEPT || !met.is_subset(&all) {
+                values.insert(format!("value {}\n", hex::encode(release.encode(&value).unwrap())));
+                all.extend(met);
+            }
         }
-    }
-    for met in all.iter().filter(|it| it.variant.is_some()) {
-        let is_there = |index| all.contains(&Met { variant: Some(index), ..*met });
-        assert!((0..met.parts.len()).all(is_there), "a variant of {} is missing", met.name);
+        let lacks_a_variant = |met: &&Met| {
+            let is_there = |index| all.contains(&Met { variant: Some(index), ..**met });
+            met.variant.is_some() && !(0..met.parts.len()).all(is_there)
+        };
+        let Some(met) = all.iter().find(lacks_a_variant) else { break };
+        assert!(lot < LOTS, "a variant of {} is missing", met.name);
     }
     assert!(values.len() > 1, "too few inputs make a value");
     let names = all.iter().map(|it| format!("{} {} {}\n", it.kind(), it.name, it.parts.join(" ")));

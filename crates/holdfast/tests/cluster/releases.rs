@@ -9,7 +9,8 @@ use std::iter::repeat_n;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use holdfast_campaign::{Cluster, Process, Role, eventually, shell};
+use holdfast_campaign::{Cluster, Process, Role, Spec, eventually, shell};
+use holdfast_drive::sim::Cut;
 use holdfast_nbd::client::Client;
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -30,6 +31,15 @@ struct Manifest {
     put_away: Vec<PutAway>,
     #[serde(default)]
     repeats: Vec<Repeat>,
+    /// Commands, and words of their refusals.
+    #[serde(default)]
+    refused: BTreeMap<String, String>,
+    /// Volumes, and the pools that they are on their way to.
+    #[serde(default)]
+    moving: BTreeMap<String, String>,
+    /// The servers whose drives are declared to tear cleanly.
+    #[serde(default)]
+    shadowed: Vec<String>,
 }
 
 /// A call whose token has taken effect.
@@ -80,27 +90,23 @@ struct Release {
     cluster: Cluster,
     manifest: Manifest,
     has_memory: bool,
-    has_projects: bool,
+    number: u8,
     /// Once the server that was away has returned. Whatever is written from then on has the newest shapes.
     finishes_the_upgrade: bool,
 }
 
 fn with_each_release(test: fn(&mut Release) -> Result<()>) -> Result<()> {
     let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/golden");
-    let folders = (1..).map(|number| golden.join(format!("release-{number}")));
-    let folders: Vec<_> = folders.take_while(|it| it.join("cluster.tar.xz").exists()).collect();
+    let folders = (1..).map(|number| (number, golden.join(format!("release-{number}"))));
+    let folders: Vec<_> = folders.take_while(|it| it.1.join("cluster.tar.xz").exists()).collect();
     ensure!(!folders.is_empty(), "{} has no release", golden.display());
-    for folder in folders {
-        let cluster = Cluster::unpack(spec(), &folder)?;
+    for (number, folder) in folders {
+        // From release 4, some drives are declared to tear cleanly.
+        let cut = if number < 4 { Cut::Dirty } else { Cut::Clean };
+        let cluster = Cluster::unpack(Spec { cut, ..spec() }, &folder)?;
         let manifest = serde_json::from_slice(&fs::read(cluster.dir().join("manifest.json"))?)?;
-        let has_projects = !folder.ends_with("release-1");
-        let mut release = Release {
-            cluster,
-            manifest,
-            has_memory: true,
-            has_projects,
-            finishes_the_upgrade: false,
-        };
+        let mut release =
+            Release { cluster, manifest, has_memory: true, number, finishes_the_upgrade: false };
         test(&mut release).with_context(|| format!("with {}", folder.display()))?;
         release.cluster.finish()?;
     }
@@ -184,6 +190,9 @@ impl Release {
         for Repeat { path, body, refusal } in &self.manifest.repeats {
             refuses(&self.cluster, &format!("POST {path}"), body.clone(), 409, refusal)?;
         }
+        for (command, words) in &self.manifest.refused {
+            refused(&mut self.cluster.command(command), words)?;
+        }
         let list_as = |holder: &str| {
             let mut list = self.cluster.command("volume list");
             let file = self.cluster.dir().join(format!("credentials/{holder}.pem"));
@@ -223,7 +232,7 @@ impl Release {
         let listed = json(&self.cluster, "volume list")?;
         let volume = listed.as_array().into_iter().flatten().find(|it| it["name"] == name);
         assert!(
-            self.has_projects || volume.is_none_or(|it| it["project"] == "default"),
+            self.number > 1 || volume.is_none_or(|it| it["project"] == "default"),
             "{volume:?}"
         );
         match volume.and_then(|it| it["gateway"].as_str()) {
@@ -239,10 +248,35 @@ impl Release {
 
     fn finish_the_upgrade(&self) -> Result<()> {
         let active = || anyhow::Ok(json(&self.cluster, "upgrade status")?["active_release"].take());
+        if self.number == holdfast_wire::Release::LATEST.number() {
+            ensure!(active()? == self.number, "the cluster is not at its own release");
+            return Ok(());
+        }
         let previous = holdfast_wire::Release::PREVIOUS.number();
         ensure!(active()? == previous, "the cluster is not at the release before this build's");
         self.cluster.run("upgrade finish")?;
         ensure!(active()? == previous + 1, "the upgrade is not finished");
+        Ok(())
+    }
+
+    /// They have waited for the server that was away.
+    fn await_the_moves(&self) -> Result<()> {
+        for (name, pool) in &self.manifest.moving {
+            eventually("a move to end", || {
+                let shown = json(&self.cluster, &format!("volume show {name}"))?;
+                ensure!(shown["pool"] == *pool && shown["moving_to"].is_null(), "{shown}");
+                Ok(Some(()))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn check_the_declarations(&self) -> Result<()> {
+        let status = json(&self.cluster, "status")?;
+        for drive in status["drives"].as_array().context("it lists drives")? {
+            let is_declared = self.manifest.shadowed.iter().any(|it| drive["server"] == *it);
+            ensure!((drive["tears"] == "cleanly") == is_declared, "a drive has changed: {drive}");
+        }
         Ok(())
     }
 
@@ -254,6 +288,8 @@ impl Release {
 
         self.cluster.start(&[&self.manifest.away])?;
         self.cluster.wait_healthy()?;
+        self.await_the_moves()?;
+        self.check_the_declarations()?;
         self.cluster.run("scrub --wait")?;
         let status = self.cluster.status()?;
         ensure!(status.lost_blocks.is_empty(), "blocks are lost: {:?}", status.lost_blocks);

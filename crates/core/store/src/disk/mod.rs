@@ -86,11 +86,12 @@ mod tests {
         values::<node::Child>("drive-child");
         type Added = holdfast_format::Since<2, (Option<crate::Owner>, Option<u64>)>;
         values::<(node::Tree, Option<node::NodeRef>, Added)>("drive-roots");
+        values::<(shadow::Proof, bool, String)>("drive-proof-and-pool");
     }
 
     #[test]
     fn golden_bytes_of_single_blocks() {
-        use holdfast_block::{ChecksumKey, ClusterId, DriveId};
+        use holdfast_block::{BLOCK_BYTES, ChecksumKey, ClusterId, DriveId};
 
         let (cluster, drive, key) = (ClusterId(1), DriveId(2), ChecksumKey::new([3; 32]));
         let identity = crate::Identity { cluster, drive, key };
@@ -98,6 +99,15 @@ mod tests {
             seal::Seal { session: 4, generation: 5, end: 6, next_end: 7, last_piece: vec![8; 9] };
         still_read("drive-seal", &seal.encode(&identity), |bytes| {
             seal::Seal::decode(&identity, bytes).as_ref() == Some(&seal)
+        });
+        let (stamp, block) =
+            (shadow::Stamp { session: 4, durable: 5, frame: Some(6) }, [7; BLOCK_BYTES]);
+        still_read("drive-shadow", &stamp.encode(&identity, &[(8, &block)], 1), |bytes| {
+            let sectors = (shadow::SECTORS_PER_BLOCK..).zip(bytes.chunks(shadow::SECTOR_BYTES));
+            let place = sectors.map(|(at, it)| shadow::Sector::decode(&identity, at, it));
+            shadow::decode(&Vec::from_iter(place)).is_some_and(|(found, copies)| {
+                found == stamp && matches!(&copies[..], [(8, copy)] if copy[..] == block)
+            })
         });
         still_read("drive-signpost", &signpost::encode(1 << 20), |bytes| {
             signpost::decode(bytes) == Some(1 << 20)

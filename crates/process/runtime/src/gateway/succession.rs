@@ -166,4 +166,6 @@ pub fn inherit(serves_plain_tcp: bool) -> (Vec<UnixListener>, Connections) {
 fn golden_bytes() {
     holdfast_golden::fixed("reload-kinds", &[LISTENERS, IDLE_CONNECTIONS, OWNERS]);
     holdfast_golden::values::<Owners>("reload-idle-connections");
+    holdfast_golden::fixed("reload-passed-kinds", &[PASSED_CONNECTIONS, CLIENTS]);
+    holdfast_golden::values::<Vec<PassedClient>>("reload-passed-connections");
 }

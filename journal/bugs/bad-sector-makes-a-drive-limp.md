@@ -9,7 +9,14 @@ The changes of members left a group short of a copy, so a destroyed drive could 
 
 **Not tried.** Cutting every pause short would believe a fault that is about to pass. Beginning the next checkpoint without freeing blocks would cure more, but changes the rule that keeps a read from a reused block.
 
+## A copy that is rightly kept
+
+The fix dealt seeds with bad sectors anew, and seed 141 of `disaster` then failed with "a surplus copy is never erased". The check was wrong.
+The source of a move had a group's last copy of a block under a bad sector. It was kept, [as documented](../../docs/limits.md#a-drive-fails-to-read-the-last-copy-of-a-block), and `status` said why.
+
+The check now lets a listed copy stay only if its image, opened without the bad sectors, has a block that the group has lost and that it cannot give with them. `status` must report the failed reads.
+The calm then cures the sectors, and the copy must be erased like any other. A seed that passed before runs exactly as it did.
+
 ## What is left
 
 - The first read of a bad sector can still hold up a checkpoint for half a second. So can any read, on a drive that is slow to fail.
-- The simulator's operator does not act on a spare copy that is kept for failed reads. A seed that ends with one would fail.

@@ -2,7 +2,7 @@
 //!
 //! Invariant: it asks no running shard. It opens a private image of each drive, as a start would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId};
 
@@ -12,21 +12,58 @@ use crate::excuses::LostBlocks;
 use crate::opened::{Contents, Held, Opened};
 use crate::world::World;
 
+pub(super) struct Compared {
+    pub lost: LostBlocks,
+    /// Whether a surplus copy waits for its bad sectors to be read. It must go once they can be.
+    pub keeps_a_copy: bool,
+}
+
 impl World<'_> {
     /// Guests are at rest. Only erasing a surplus copy, or a repair, may still be under way.
-    /// Returns the blocks that are lost.
-    pub(super) fn await_identical_copies(&mut self) -> Result<LostBlocks, Failure> {
+    pub(super) fn await_identical_copies(&mut self) -> Result<Compared, Failure> {
         for _ in 0..5 {
             self.await_balance()?;
-            if let Ok(lost) = self.compare_copies() {
-                return Ok(lost);
+            if let Ok(compared @ Compared { keeps_a_copy: false, .. }) = self.compare_copies() {
+                return Ok(compared);
             }
             self.run_for(millis(1000))?;
         }
-        self.compare_copies()
+        let compared = self.compare_copies()?;
+        if compared.keeps_a_copy {
+            self.tally.add("judged", "copy-kept-for-bad-sectors", 1);
+            let status = self.status()?;
+            if !status.problems.iter().any(|it| it.what.contains("whose reads fail")) {
+                return Err(self.failure("status gives no reason", format!("{status:?}")));
+            }
+        }
+        Ok(compared)
     }
 
-    fn compare_copies(&mut self) -> Result<LostBlocks, Failure> {
+    /// No bad sector is left, so nothing allows a surplus copy any longer.
+    pub(super) fn await_end_of_kept_copies(&mut self) -> Result<(), Failure> {
+        self.insist("a read that failed is not tried again", |world| {
+            let mut copies = world.drive_reports().into_iter().flat_map(|(_, it)| it.copies);
+            Ok(copies.all(|it| it.failed_readers.is_empty()).then_some(()))
+        })?;
+        self.await_identical_copies().map(drop)
+    }
+
+    /// Whether only a bad sector keeps the drive from giving a block that the group has lost.
+    fn hides_a_lost_block(&self, group: GroupId, drive: DriveId, lost: &LostBlocks) -> bool {
+        let has = |opened: Result<Opened, String>| {
+            let contents = opened.and_then(|mut it| it.contents(group)).unwrap_or_default();
+            let sound = contents.into_iter().filter(|(_, held)| *held != Held::Lost);
+            BTreeSet::from_iter(sound.map(|(place, _)| place))
+        };
+        let slots = (0..self.slots.len()).filter(|&slot| self.drive_in(slot) == Some(drive));
+        slots.map(|slot| &self.slots[slot].drive).any(|it| {
+            let cured = has(Opened::of(it.image().clone(), Vec::new()));
+            (cured.difference(&has(Opened::new(it))))
+                .any(|(object, index)| lost.contains(&(object.volume, object.volume_block(*index))))
+        })
+    }
+
+    fn compare_copies(&mut self) -> Result<Compared, Failure> {
         let mut copies = BTreeMap::<(GroupId, DriveId), Contents>::new();
         for (number, slot) in self.slots.iter().enumerate() {
             if self.shelved.contains(&self.machine_of_slot(number)) {
@@ -80,12 +117,16 @@ impl World<'_> {
             }
         }
         // A drive also keeps metadata of its own, under numbers that no group has.
-        let exists = |group| records.iter().any(|record| record.id == group);
-        if let Some((group, drive)) = copies.keys().find(|(group, _)| exists(*group)) {
-            let details = format!("{drive} still holds {group}");
-            return Err(self.explain("a surplus copy is never erased", details));
+        let mut keeps_a_copy = false;
+        for &(group, drive) in copies.keys() {
+            let Some(record) = records.iter().find(|record| record.id == group) else { continue };
+            if !record.may_hold_blocks(drive) || !self.hides_a_lost_block(group, drive, &lost) {
+                let details = format!("{drive} still holds {group}");
+                return Err(self.explain("a surplus copy is never erased", details));
+            }
+            keeps_a_copy = true;
         }
         self.tally.add("judged", "blocks-compared", compared);
-        Ok(lost)
+        Ok(Compared { lost, keeps_a_copy })
     }
 }

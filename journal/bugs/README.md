@@ -148,6 +148,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Status did not say that a hypervisor's shared memory was full](full-shared-memory-is-not-reported.md)
 - [A full folder could not be pruned](full-store-cannot-be-pruned.md)
 - [A successor that was short of room gave up its own last writes](full-successor-drops-its-writes.md)
+- [The rack with the fullest link passed for two limping servers](fullest-link-passes-for-a-limp.md)
 - [A gateway without descriptors took a live guest for dead](gateway-out-of-descriptors-forgets-a-bar.md)
 - [The gateway panicked when a flattening clone migrated](gateway-panics-migrating-a-flattening-clone.md)
 - [A packaged gateway could read the keys of a manager or server beside it](gateway-reads-its-neighbours-keys.md)

@@ -1,6 +1,6 @@
 //! Tells when most gateways hold work back. Servers see little of such an overload, since its queue is in the gateways.
 //!
-//! Invariant: it takes the word of most busy gateways, and of two at least. Even then it clears no limper by itself.
+//! Invariant: it takes the word of most busy gateways, and of two at least for more than one rack's link. Even then it clears no limper by itself.
 
 use std::collections::BTreeMap;
 
@@ -25,12 +25,16 @@ impl Backlogs {
         }
     }
 
+    /// In this round, and if only one is busy, by its word alone.
+    pub fn most_hold_back(&self) -> bool {
+        self.round.values().filter(|&&it| it == Backlog::Standing).count() * 2 > self.round.len()
+    }
+
     pub fn end_round(&mut self, now: Time) {
-        let round = std::mem::take(&mut self.round);
-        let standing = round.values().filter(|&&it| it == Backlog::Standing).count();
-        if standing > 1 && standing * 2 > round.len() {
+        if self.round.len() > 1 && self.most_hold_back() {
             self.last_seen = Some(now);
         }
+        self.round.clear();
         self.last_seen.take_if(|at| now - *at > DRAINS_WITHIN);
     }
 

@@ -4,6 +4,7 @@
 //! is in the map's notices, so a manager that restarts only begins each probation afresh.
 
 mod backlogs;
+mod bottlenecks;
 mod congestion;
 mod evidence;
 mod flaps;
@@ -18,6 +19,7 @@ use holdfast_wire::control::{Backlog, Headroom};
 use holdfast_wire::lateness::LatenessReport;
 
 use self::backlogs::Backlogs;
+use self::bottlenecks::Bottlenecks;
 use self::congestion::Congestion;
 pub use self::evidence::Finding;
 use self::evidence::Host;
@@ -49,6 +51,7 @@ pub struct Limps {
     congestion: Congestion,
     drives_congestion: Congestion,
     backlogs: Backlogs,
+    bottlenecks: Bottlenecks,
     /// Since when the servers or the gateways have told of an overload.
     overloaded_since: Option<Time>,
     round_ends: Time,
@@ -92,6 +95,7 @@ impl Limps {
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
             self.congestion.hear(primary, follower, lateness.operations, &lateness.on_the_way);
             self.drives_congestion.hear(primary, follower, lateness.operations, &lateness.in_drive);
+            self.bottlenecks.hear(primary, follower, &lateness);
             if !self.is_congested() {
                 timings.0.entry(*record.pool).or_default().add(primary, follower, drive, lateness);
             }
@@ -130,6 +134,7 @@ impl Limps {
     pub fn end_round(&mut self, view: View, timings: &mut Timings) {
         let View { now, map, .. } = view;
         let lasted = now - std::mem::replace(&mut self.round_ends, now + ROUND) + ROUND;
+        self.bottlenecks.end_round(now, lasted, self.backlogs.most_hold_back());
         self.backlogs.end_round(now);
         self.congestion.end_round(now, self.backlogs.are_standing());
         self.drives_congestion.end_round(now, false);
@@ -202,7 +207,19 @@ impl Limps {
 
     /// Those that have been late for long enough to act on, the gravest first.
     pub fn convicted(&self, map: &Mirror) -> impl Iterator<Item = &Finding> {
-        self.findings.iter().filter(|it| it.is_lasting && !self.has_old_evidence(map, it.limper))
+        let lasting = self.findings.iter().filter(|it| it.is_lasting);
+        lasting.filter(|it| !self.has_old_evidence(map, it.limper) && !self.was_queued(map, it))
+    }
+
+    /// Whether it was late behind a rack's link that was full.
+    fn was_queued(&self, map: &Mirror, finding: &Finding) -> bool {
+        let (server, from) = match finding.limper {
+            Limper::Server(server) if *finding.evidence.drops == 0 => (server, None),
+            Limper::Path { from, server } => (server, Some(from)),
+            _ => return false,
+        };
+        let own = map.drives_of(Limper::Server(server)).next().map(|it| map.rack_id(it));
+        own.into_iter().chain(from).any(|rack| self.bottlenecks.includes(rack))
     }
 
     /// Whether evidence is still kept that has already been held against it, or against its server,

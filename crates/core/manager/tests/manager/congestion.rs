@@ -177,3 +177,77 @@ fn gateways_that_one_limper_holds_back_do_not_hide_it() {
     run_behind_gateways(&mut world, 5, 5, &|from, to, _| only_if((from == 0) != (to == 0), slow));
     assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
 }
+
+/// Both servers of the first rack are late by 8 ms, and find everyone slow. `others` is the way between the other racks.
+fn first_rack_is_late(blocks: u32, others: Stage) -> impl Fn(usize, usize, usize) -> Lateness {
+    let took = [99, 99, 95, 85, 0, 0];
+    move |from, to, _| {
+        let on_the_way = match (from % 3, to % 3) {
+            (0, 0) => PUNCTUAL.on_the_way,
+            (_, 0) => Stage { took, late: [95, 90, 80, 10, 0, 0] },
+            (0, _) => Stage { took, late: [0; 6] },
+            _ => others,
+        };
+        Lateness { blocks, on_the_way, ..PUNCTUAL }
+    }
+}
+
+fn run_behind_one_gateway(world: &mut World, seconds: u64, timing: Timing) {
+    for _ in 0..seconds {
+        let report = LaneReport { backlog: Backlog::Standing.into(), ..<_>::default() };
+        let report = ToManager::LaneReport(report);
+        (0..3).for_each(|it| world.tell(it, Endpoint::Lane(lane("a")), report.clone()));
+        run(world, 1, timing);
+    }
+}
+
+fn first_rack() -> [(LimpKind, String); 2] {
+    ["server0", "server3"].map(|it| (LimpKind::Server, it.into()))
+}
+
+fn sorted_blamed(world: &mut World) -> Vec<(LimpKind, String)> {
+    let mut blamed = blamed(world);
+    blamed.sort_by(|a, b| a.1.cmp(&b.1));
+    blamed
+}
+
+/// The figures are from three racks behind equal links, which were offered twice what they carry.
+#[test]
+fn the_rack_with_the_fullest_link_is_not_blamed() {
+    let mut world = World::healthy(3, 6, 2);
+    let before = world.groups();
+    // Guests that wait for each answer fill the network, and no gateway holds them back.
+    let busy = Stage { took: [50, 20, 0, 0, 0, 0], late: [0; 6] };
+    run(&mut world, 15, &first_rack_is_late(200, busy));
+    assert_eq!(blamed(&mut world), []);
+    run(&mut world, 4, &all_well);
+    run_behind_one_gateway(&mut world, 20, &first_rack_is_late(200, PUNCTUAL.on_the_way));
+    for _ in 0..15 {
+        assert_eq!(blamed(&mut world), []);
+        run(&mut world, 1, &all_well);
+    }
+    assert!(world.groups() == before);
+}
+
+#[test]
+fn a_late_rack_is_blamed_if_nothing_else_shows_an_overload() {
+    let mut world = World::healthy(3, 6, 2);
+    run(&mut world, 5, &first_rack_is_late(100, PUNCTUAL.on_the_way));
+    assert_eq!(sorted_blamed(&mut world), first_rack());
+}
+
+#[test]
+fn a_rack_whose_link_has_shrunk_is_blamed_although_gateways_hold_back() {
+    let mut world = World::healthy(3, 6, 2);
+    run(&mut world, 5, &|_, _, _| Lateness { blocks: 300, ..PUNCTUAL });
+    run_behind_one_gateway(&mut world, 8, &first_rack_is_late(100, PUNCTUAL.on_the_way));
+    assert_eq!(sorted_blamed(&mut world), first_rack());
+}
+
+#[test]
+fn a_server_that_is_late_without_its_neighbour_is_blamed_although_gateways_hold_back() {
+    let mut world = World::healthy(3, 6, 2);
+    let slow = Lateness { on_the_way: GRAVE, ..PUNCTUAL };
+    run_behind_one_gateway(&mut world, 5, &|from, to, _| only_if((from == 0) != (to == 0), slow));
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+}

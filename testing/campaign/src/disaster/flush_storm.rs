@@ -41,6 +41,9 @@ pub fn flush_storm(plan: &Plan) -> Result<Report> {
 fn strike(stage: &mut Stage) -> Result<()> {
     let (processes, victims) = (stage.cluster.processes()?, stage.everything()?);
     let drives = stage.cluster.drive_paths()?;
+    // Behind slowed drives, queues that are full of other requests can take longer to empty than a storm is given.
+    stage.load.set_activity(Activity::Idle)?;
+    stage.load.guests.iter_mut().try_for_each(|guest| guest.drain(PATIENCE).map(drop))?;
     stage.load.set_activity(Activity::Commits)?;
     let set_all = |faults| drives.iter().try_for_each(|drive| set_faults(drive, faults));
     set_all(Faults::slow(DRIVE_DELAY))?;

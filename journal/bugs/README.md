@@ -165,6 +165,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Half of the servers needed an operator after a power cut](half-of-the-servers-need-an-operator.md)
 - [A handshake waited behind unread replies](handshake-behind-unread-replies.md)
 - [Hiccups passed for a limp, and a probation did not end](hiccups-pass-for-a-limp.md)
+- [A gateway let go of a full network at a dip, and copies were dropped](hold-ends-at-a-dip.md)
 - [The libvirt hook failed for a snapshot with a long name](hook-long-snapshot-name.md)
 - [Removing the package kept libvirt from starting any guest](hook-outlives-its-package.md)
 - [libvirt's hook refused a hypervisor its snapshot](hook-refuses-a-hypervisor-its-snapshot.md)

@@ -16,7 +16,7 @@ Congestion takes most servers finding most followers late, and these found half 
 
 Nothing else is suspended, so drives and other racks' servers are judged as before.
 
-**After.** No server or path was convicted in 156 runs. In 6 of them the evidence would have convicted one before.
+**After.** No server or path was convicted in 364 runs. In 6 of the first 156, the evidence would have convicted one before. A few runs failed [in another way](hold-ends-at-a-dip.md).
 
 **Tests.** `the_rack_with_the_fullest_link_is_not_blamed` has the logged figures, and a planted bug. Three tests beside it have a slow rack, a shrunken link and a slow server, which are still convicted.
 

@@ -1,6 +1,6 @@
 # A gateway let go of a full network at a dip, and copies were dropped
 
-**How it showed.** In [many runs](fullest-link-passes-for-a-limp.md) of `scripts/bench-overload --offer 2 --seconds 3`, a few dropped copies as slow: 2 of 240 on 32 cores, and 6 of 90 on two to four. In each, most writes had suddenly begun to take over 64 ms.
+**How it showed.** In [many runs](fullest-link-passes-for-a-limp.md) of `scripts/bench-overload --offer 2 --seconds 3`, a few dropped copies as slow: 2 of 248 on 32 cores, and 6 of 98 on two to four. In the seven whose logs we read, most writes had suddenly begun to take over 64 ms.
 
 **The cause.** A lane holds the queue short only while that carries a third of what it did. After 0.4 s of less, it takes the hold for futile, and allows 50 ms of queue for 5 s. These links queue 20 ms, so they overflowed.
 But the hold was not why it carried less. On few cores, the steady load's read-back had taken the wire. The two runs on 32 cores had moves under way, on a host that stole time, and we did not find which of those made the dip.

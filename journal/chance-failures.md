@@ -122,5 +122,6 @@ but on 32 cores nextest has 64. Idle priority makes such a preemption likely, an
 ## Three more, from one full run
 
 - `owners::originals_that_return_one_at_a_time` slept 5 s where the first original can take 6 s to get in. It lost nothing, but led to [a real loss](bugs/lone-copy-overwrites-an-original.md).
-- `vhost-drops-its-pin` was missed in one run of seven. Managers look every 5 s for a volume to spread, which `balancer pause` does not stop, and spread the test's hog. In 22 of 24 rounds the writes had finished before the hog was deleted, and in one it wrote 94 MiB to drives of 64. Our first guesses, moved copies and returning credits, were wrong. The hog is now too wide to be spread, and the test fails unless a write has stayed half done.
+- `vhost-drops-its-pin` was missed in one run of seven. Managers look every 5 s for a volume to spread, which `balancer pause` did not stop, and spread the test's hog. In 22 of 24 rounds the writes had finished before the hog was deleted, and in one it wrote 94 MiB to drives of 64. Our first guesses, moved copies and returning credits, were wrong. The hog is now too wide to be spread, and the test fails unless a write has stayed half done.
 - `a_map_of_many_pages…` failed at a load of 375, before its cut. Managers kept losing touch with etcd after 40 MiB of made-up snapshots, and an attach ran out of the client's 15 s, with the right error. That step is not timed, and is now asked again. We did not repeat the failure. The calls after the cut still have 15 s.
+- `a_cut_in_a_flush_storm` began its first round behind 12,000 queued requests, which the slowed drives had to finish inside the storm's 30 s. On five crowded cores, 2 of 3 runs missed 4,000 flushes. It now drains them first, and all 12 rounds of 6 runs had over 11,000.

@@ -317,6 +317,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An overwrite that wrote nothing kept the volume](refused-pipe-holds-the-volume.md)
 - [A snapshot held half of a write whose pieces had all been refused](refused-resend-leaves-its-half.md)
 - [A refused rollback had already deposed the guest](refused-rollback-deposes-the-guest.md)
+- [A reload closed a connection that had overlapping writes](reload-closes-a-connection-with-overlapping-writes.md)
 - [A reload missed a swapped drive that had no name](reload-misses-a-swapped-nameless-drive.md)
 - [A reloaded gateway forgot its receipts](reloaded-gateway-forgets-its-receipts.md)
 - [A place that looked remote became a local folder](remote-place-becomes-a-local-folder.md)

@@ -77,6 +77,11 @@ pub trait Frontend: Send {
 
     fn has_output(&self) -> bool;
 
+    /// Whether it has yet to answer a request, in a way that keeps it from being [suspended](Self::suspend).
+    fn owes_an_answer(&self) -> bool {
+        self.has_output()
+    }
+
     /// Tells the client what it has yet to hear. Returns when to call again, if no signal will say.
     fn send(&mut self, lane: &mut Lane) -> Result<Option<Time>, End>;
 

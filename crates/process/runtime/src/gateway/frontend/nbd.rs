@@ -302,6 +302,11 @@ impl Frontend for Nbd {
         Ok(())
     }
 
+    /// The lane can be drained while a request waits for an overlapping one's answer to be delivered.
+    fn owes_an_answer(&self) -> bool {
+        self.has_output() || self.session.requests_in_flight() > 0
+    }
+
     fn has_output(&self) -> bool {
         self.session.has_output() || self.awaits_room
     }

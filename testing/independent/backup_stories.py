@@ -266,3 +266,56 @@ def killed_imports(w: World) -> None:
         cluster.must("volume", "import", cluster.insist("volume", "uri", name).stdout.strip(), "copy", "--overwrite")
     finish(w, start(w, "copy", thin))
     finish(w, start(w, machine.volume, machine))
+
+
+@story_alone(light_load=True, unshare=True)
+def backups_to_a_bare_mount_point(w: World) -> None:
+    """The backups' disk is unmounted between commands, and during them. All that succeed must be on that disk."""
+    cluster, machine, made = w.cluster, busy_machine(w), []
+    disk, point = (cluster.folder.parent / name for name in ("disk", "mnt"))
+    place = f"file://{point}{w.random.choice(['', '/site1'])}"
+
+    def mount() -> None:
+        subprocess.run(["mount", "--bind", disk, point], check=True)
+
+    def unmount() -> None:
+        subprocess.run(["umount", "--lazy", point], check=True)
+
+    def back_up(name: str, to: str = place) -> None:
+        has_failed = cluster.run("backup", "create", name, "--to", to).returncode
+        made.extend([] if has_failed else [name])
+        w.reached["backups that failed" if has_failed else "backups"] += 1
+
+    disk.mkdir(), point.mkdir()
+    mount()
+    back_up(keep(w, machine, "first"))
+    require(made, "the first backup failed")
+    unmount()
+    upheaval(w)
+    newcomer = busy_machine(w)
+    spellings = [place, f"{place}/", *(place.replace("/mnt", it) for it in ("//mnt", "/./mnt"))]
+    for number, spelling in enumerate(spellings):
+        back_up(keep(w, machine, f"bare{number}"), spelling)
+    back_up(keep(w, newcomer, "new"))
+    # An operator's mistake puts one volume's backup beneath the mount point. That must not admit the others'.
+    cluster.must("backup", "create", newcomer.volume, "--to", place, "--new-folder")
+    back_up(keep(w, machine, "beside"))
+    cluster.must("backup", "schedule", machine.volume, "--every", "60s", "--keep", 100)
+    refused(w, "backups", "backup", "run", "--to", place)
+    for number in range(8):
+        name = keep(w, machine, f"cut{number}")
+        mount()
+        command = w.spawn(back_up, name)
+        w.dwell(0.5)
+        unmount()
+        w.wait_for(command, "a backup")
+    mount()
+    back_up(keep(w, machine, "last"))
+    listed = {f"{it['volume']}@{it['snapshot']}": it["name"] for it in cluster.json("backup", "list", "--from", place)}
+    expect(w, set(made) <= set(listed), "backups", f"{made} succeeded, but the disk has {list(listed)}")
+    for name, backup in listed.items():
+        cluster.must("backup", "restore", f"{name.split('@')[0]}@{backup}", copy := w.new_name("v"), "--from", place)
+        finish(w, start(w, copy, name))
+    unmount()
+    for it in (machine, newcomer):
+        finish(w, it)

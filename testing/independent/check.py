@@ -26,12 +26,16 @@ import gateway_stories  # noqa: F401
 import hosting_stories  # noqa: F401
 import limp_stories  # noqa: F401
 import map_stories  # noqa: F401
+import mark_stories  # noqa: F401
 import mistake_stories  # noqa: F401
 import overload_stories  # noqa: F401
 import ownership_stories  # noqa: F401
 import pool_stories  # noqa: F401
+import qemu_stories  # noqa: F401
 import redial_stories  # noqa: F401
 import refusal_stories  # noqa: F401
+import reload_stories  # noqa: F401
+import scrub_stories  # noqa: F401
 import space_stories  # noqa: F401
 import stories  # noqa: F401
 import tail_stories  # noqa: F401

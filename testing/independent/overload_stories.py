@@ -3,6 +3,8 @@
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial
+from signal import SIGHUP
 
 from faults import any_server, faulty, frozen, require, set_faults, story_alone
 from loads import bench, bench_volumes, longest_wait, measured
@@ -40,6 +42,7 @@ def fail_in_an_overload(w: World, bottleneck: Callable[[], AbstractContextManage
         "a server without power": lambda: gone(w, w.cut, any_server(w)),
         "a frozen server": lambda: frozen(w, any_server(w)),
         "a killed gateway": lambda: restarted(w, cluster.kill, "gateway1"),
+        "a reloaded gateway": lambda: restarted(w, partial(cluster.signal, SIGHUP), "gateway1"),
         "a cut of all servers": lambda: restarted(w, w.cut, *cluster.named("server")),
     }
     if w.network:

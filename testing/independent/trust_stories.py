@@ -125,7 +125,7 @@ def every_operation(w):
     cluster.must("project", "create", "idle")
     later = dict(project="idle", trashed="idle", job="flatten:" + cluster.json("volume", "show", "idle")["id"])
     operations = [
-        (method.upper(), path.format(volume="idle", name="server1", id="idle", **later))
+        (method.upper(), path.format(volume="idle", name="server1", id="idle", pool="idle", **later))
         for path, methods in json.loads(cluster.must("openapi"))["paths"].items()
         for method in methods
     ]

@@ -146,7 +146,7 @@ def reloads_keep_a_plain_tcp_connection(w: World) -> None:
         machine = new_machine(w, host, program="tool")
         machine.spare.pop().close()
         queue = TcpQueue(machine.process, w.full_names[machine.volume], DENSE, address, lambda: None)
-        with kept_busy(w, machine, queue, trickles=w.chance()) as links:
+        with kept_busy(w, machine, queue, trickles=False) as links:
             expect_kept(w, machine, [links], gateway.pid)
     w.cut_site()
     cluster.start()

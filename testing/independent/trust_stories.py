@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing, suppress
 from tempfile import TemporaryDirectory
 
 import snapshots
-from cluster import EXISTS, tls_context
+from cluster import GONE, EXISTS, tls_context
 from faults import (
     any_server,
     by_hand,
@@ -250,10 +250,11 @@ def revocation_in_the_dark(w):
     count = w.random.choice([1, 2, 2, 3])
     stale, fresh = servers[:count], servers[count:]
     cluster.must("credential", "issue", "admin", "thief")
-    cluster.must("credential", "issue", "nbd-client", "thief", "--volume", "idle")
+    w.new_volume("unused", DENSE.size, w.host)  # Beside a local guest, every client over TCP is refused.
+    cluster.must("credential", "issue", "nbd-client", "thief", "--volume", "unused")
     works = {
         "admin-thief": lambda: call(w, "admin-thief", "GET", "/v1/volumes"),
-        "nbd-client-thief": lambda: opens(w, "idle", cluster.nbd_tls("thief")),
+        "nbd-client-thief": lambda: opens(w, "unused", cluster.nbd_tls("thief")),
     }
     if not all(attempt() for attempt in works.values()):
         w.complain("trust", "a new credential does not work")
@@ -270,6 +271,7 @@ def revocation_in_the_dark(w):
         cluster.run("map", "rebuild", "--yes") if absent else insist_on_rebuild(w)
         if comes_true(lambda: any(works[name]() for name in revoked), 8):
             return w.complain("trust", f"one of {revoked} was revoked, and works again without {absent}")
+    cluster.insist("volume", "delete", "unused", "--force", "--purge", done=GONE)
 
 
 @story_alone(light_load=True)

@@ -125,3 +125,13 @@ but on 32 cores nextest has 64. Idle priority makes such a preemption likely, an
 - `vhost-drops-its-pin` was missed in one run of seven. Managers look every 5 s for a volume to spread, which `balancer pause` did not stop, and spread the test's hog. In 22 of 24 rounds the writes had finished before the hog was deleted, and in one it wrote 94 MiB to drives of 64. Our first guesses, moved copies and returning credits, were wrong. The hog is now too wide to be spread, and the test fails unless a write has stayed half done.
 - `a_map_of_many_pages…` failed at a load of 375, before its cut. Managers kept losing touch with etcd after 40 MiB of made-up snapshots, and an attach ran out of the client's 15 s, with the right error. That step is not timed, and is now asked again. We did not repeat the failure. The calls after the cut still have 15 s.
 - `a_cut_in_a_flush_storm` began its first round behind 12,000 queued requests, which the slowed drives had to finish inside the storm's 30 s. On five crowded cores, 2 of 3 runs missed 4,000 flushes. It now drains them first, and all 12 rounds of 6 runs had over 11,000.
+
+## The overload's benchmark
+
+It refused one commit in CI, alone on a quiet machine, and no other job did. Both causes were the product's: [the fullest link passed for a limp](bugs/fullest-link-passes-for-a-limp.md), in 1 run of 80, and [a hold ended at a dip](bugs/hold-ends-at-a-dip.md), in 2 of 248.
+With both fixes none of 68 runs failed, which is too few to rule out one in a hundred.
+
+## A starved machine
+
+One full run shared its 32 cores with five builds and several other clusters, and the load passed 1,400. The kernel reported tasks that were blocked for two minutes, and etcd's heartbeats came 16 s late.
+Five jobs that were running then failed: `api`, `openstack` and three with PostgreSQL. In each, a command or QEMU's start had run out of time, or a manager was unavailable. No test was changed for them.

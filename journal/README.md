@@ -179,6 +179,7 @@ Later work has changed or replaced some of these.
 - [Why a busy commit costs twice the floor's](cold-state.md)
 - [Listings, not messages, were what neighbours felt](background-in-batches.md)
 - [Commit waits before release 1: under load, beside other work, and through a failure](release-1-waits.md)
+- [Release 4's speed, beside release 3 and the first working commit](release-4-speed.md)
 - [Speed on the way to release 1](release-1-speed.md)
 - [Sharing packets](sharing-packets.md)
 - [A reload keeps its connections, and is no shorter](connections-across-a-reload.md)

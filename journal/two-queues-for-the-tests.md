@@ -40,3 +40,5 @@ The benchmarks start together, and then hold about 50 GB of shared memory on 32 
 
 Eight lines of work once shared 32 cores, and each ran only the quick checks, which leave out the searches. Together they failed five simulator tests, too late to mend. Traced one by one, those took under 20 minutes each.
 Four were faults of the product, and one of its test. So run the searches on a core's change before it is merged, and have few such changes in flight. A mend of a rare path leaves the other seeds as they were.
+
+By release 4 the suite had grown to 1,878 jobs, and takes 29 minutes once built, beside a little other work. The real processes take 18, and the searches, which get only what those leave, the rest. No order would reach 15: the searches need less work, or more cores.

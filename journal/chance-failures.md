@@ -135,3 +135,5 @@ With both fixes none of 68 runs failed, which is too few to rule out one in a hu
 
 One full run shared its 32 cores with five builds and several other clusters, and the load passed 1,400. The kernel reported tasks that were blocked for two minutes, and etcd's heartbeats came 16 s late.
 Five jobs that were running then failed: `api`, `openstack` and three with PostgreSQL. In each, a command or QEMU's start had run out of time, or a manager was unavailable. No test was changed for them.
+
+The next full run, on `384817030`, passed all its jobs. Seven more runs of the overload's benchmark, each alone, passed too.

@@ -214,3 +214,13 @@ On `af4dcf1b`, 4 of 16,734 seeds of all profiles failed, with 409,874 whole-clus
 | 470009267 | The cluster does not become healthy. | [A discarded copy is left alone again](bugs/discarded-copy-is-left-alone-again.md), which is open. |
 | 470012145 | A sound drive fails. | By reading, the simulator's mistake: that drive had been misdirecting half of its writes, and no longer had a superblock. Not mended. |
 | 470009823 | The simulator panics. | Its plot `old-map-is-changed` needs a volume of two groups, and this one had one. Not mended. |
+
+## Seeds from 20270110000
+
+On release 4 (`384817030`), 3 of 9,237 seeds of all profiles failed in 20 minutes, with 223,399 whole-cluster power cuts. No guest saw wrong data. We read each trace, and tried no fix.
+
+| Seed | What failed | Cause |
+|---|---|---|
+| 20270114958 | Copies differ. | One block of one copy was unreadable, and the other two copies had it. Its drive had been made to rot while it was out of the group. The last scrub ended on that drive while the copy was still let go, and the copy was then counted again by its versions. So we infer that a scrub passes over a copy that has been let go, and only the next one finds its rot. |
+| 20270111129 | A surplus copy is never erased. | Three drives were lost, and the fourth kept failing its reads. A spare drive answered every repair, and stayed listed as unasked. The probe that clears that waits until no block is suspect (`copy/member/search.rs`), which we infer never comes. `status` wrongly blames the network. |
+| 20270115743 | The cluster does not become healthy. | Two of three drives were wiped 0.5 s apart, with `status` healthy in between. The first one's replacement had no vote yet, so two groups waited for `map confirm`, which `status` advises. The simulated operator never gives it. |

@@ -71,6 +71,12 @@ Each of these was worse than release 3 in all three rounds. None has been traced
 - The databases' p99 in memory is 1 to 22% higher.
 - Reads are 1 to 13% slower.
 
+## Through a rack's failure
+
+[The manual](../docs/performance.md#through-a-racks-failure) has release 4's three runs. **They are worse than those of [an earlier build](steering-background-work.md) on another machine,** where calm p99 was 1.3 to 1.9 ms,
+a cut's longest wait 152 (240), and a return's p99 12 (19).
+We do not know whether the build or the machine is the cause.
+
 ## 300 servers on one machine
 
 [The scale page](../docs/scale.md#on-a-quiet-machine) has the run. We allowed it 800 s, since it had taken eight minutes at `7c9a74d9`. **That was a wrong guess, and it was stopped as it read the samples back.**

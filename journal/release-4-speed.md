@@ -2,10 +2,10 @@
 
 ## The problem
 
-[The performance page](../docs/performance.md) had tables from many commits, so nobody could say what one build did, or what the round had gained. We ran `d76f28507` in turn with release 3 (`75f44bde`) and with `4e0c800c`.
+[The performance page](../docs/performance.md) had tables from many commits, so nobody could say what one build did, or what release 4 had gained. We ran `d76f28507` in turn with release 3 (`75f44bde`) and with `4e0c800c`.
 Release 4's last fixes, up to `384817030`, came later and were not timed. Some touch the gateway's requests and its scheduler.
 
-**Under Harrowgate's load and on slow drives, release 4 waits less than release 3. At light loads in memory it waits a little longer, and a flood costs it more CPU.**
+**Under Harrowgate's load, on slow drives and as a rack returns, release 4 waits less than release 3. At light loads in memory it waits a little longer, and a flood costs it more CPU.**
 
 The machines were virtual, with 32 AMD EPYC cores and drives in memory. The commands are on the performance page, with `--holdfast OLD NEW` or `--baseline OLD` added. One client drove both builds.
 A figure is the median of three runs, with the worst in brackets. Runs last 2 to 5 s, so a p99 moves by half from one to the next.
@@ -42,7 +42,7 @@ The median of the quiet runs, 1.9, owes more to the floor's noise than to us. We
 | Peak p99 | 2.4 (2.5) | 2.2 (2.3) |
 | Databases' p99 | 4.4 (4.5) | 4.0 (4.3) |
 
-Release 3 has no [shadows](shadows.md). With them, the databases' p99 at 2 ms is 9.4 ms, which is the round's largest gain here.
+Release 3 has no [shadows](shadows.md). With them, the databases' p99 at 2 ms is 9.4 ms.
 FUA at 500 µs was slower than barriers in all three runs of the databases. It ran last in each, and we have not traced it.
 
 ## By `compare-peers`
@@ -73,9 +73,18 @@ Each of these was worse than release 3 in all three rounds. None has been traced
 
 ## Through a rack's failure
 
-[The manual](../docs/performance.md#through-a-racks-failure) has release 4's three runs. **They are worse than those of [an earlier build](steering-background-work.md) on another machine,** where calm p99 was 1.3 to 1.9 ms,
-a cut's longest wait 152 (240), and a return's p99 12 (19).
-We do not know whether the build or the machine is the cause.
+Release 4's first three runs of `bench-changes --only rack` had a calm p99 of 4.4 to 5.3 ms, where [an earlier build](steering-background-work.md) had 1.3 to 1.9 on another day. We suspected a regression, and ran it in turn with release 3 on a second machine.
+Release 3 was about as slow when calm, so most of that gap is probably the machine. [The manual](../docs/performance.md#through-a-racks-failure) has all six runs of release 4.
+
+| In ms | Release 3: p99 | Release 4 | Release 3: longest | Release 4 |
+|---|--:|--:|--:|--:|
+| Calm | 3.3 (3.9) | 3.6 (4.1) | 7 (11) | 9 (11) |
+| Maintenance begins | 24 (24) | 7.0 (7.6) | 34 (35) | 15 (16) |
+| It ends | 65 (74) | 5.0 (6.4) | 116 (162) | 14 (16) |
+| A rack is cut off | 134 (186) | 104 (186) | 174 (225) | 143 (224) |
+| It returns | 29 (30) | 14 (18) | 60 (76) | 32 (34) |
+
+Maintenance and a return stall guests far less than they did. A cut's two ranges are alike.
 
 ## 300 servers on one machine
 

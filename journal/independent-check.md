@@ -723,7 +723,7 @@ A separate model run tested these on 7744b099c and the builds that followed, on 
 - **A server's loss on busy drives made the cluster thrash.** Each drive did 300 requests a second. Reads queued until sound drives counted as hung, 218 times, and one stall lasted 63 s. That run was stopped.
   With the gate on a slow drive's reads (`read_gate.rs`), only the drive that had hung was called so in `status`. But stalls in a failure still lasted 5 to 16 s, against 0.6 s without one, and five probations began. That was at a load of 270 to 430, and has not been traced.
 - **On such drives, one reader of a scattered volume is slower than under release 3.** `qemu-img convert` took 13 to 19 s for 16 MiB, and not 5 or 6, in eight runs each at 7744b099c. The drives need 4.5 s.
-- **The trash keeps a full drive's writes waiting,** for up to 124 s in the random run. The eight seconds for a purge begin again whenever the drive has had any room. Release 3 does the same. It is a known issue.
+- **The trash keeps a full drive's writes waiting,** for up to 124 s in the random run. The eight seconds for a purge begin again whenever the drive has had any room. Release 3 does the same. It has been [fixed](bugs/trash-keeps-writes-waiting.md).
 - Of the runs with moves, one had a staggered cut in a pool without a fourth server, and rightly needed an operator. In the other the keeper took "still exists", in a refusal about etcd, for its export's end.
   A sixth run, with second faults, was stopped before its record had been judged.
 - Two of the scripts are open bugs of release 3: small trims, and empty terabytes that slow a backup. One was not reached, as before.

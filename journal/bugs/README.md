@@ -425,6 +425,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [An attach succeeded after Nova had given up, and kept the volume](timed-out-attach-keeps-the-volume.md)
 - [A tiny scrub period hung the server](tiny-scrub-period-hangs-the-server.md)
 - [One token made two volumes](token-creates-a-second-volume.md)
+- [The trash kept a full drive's writes waiting](trash-keeps-writes-waiting.md)
 - [An empty clone shielded the oldest trash, and newer trash went](trashed-clone-shields-the-oldest-trash.md)
 - [Trimming a whole volume could leave its drives full for good](trim-on-full-drives.md)
 - [A volume that once had a snapshot never gave its space back](trim-refused-on-full-drive.md)

@@ -15,6 +15,8 @@ use holdfast_wire::control::{Headroom, Shortage};
 use holdfast_wire::peer::{FenceRoom, Reserve, Room};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
+use super::purge_wait::PurgeWait;
+
 /// The most that one group may have on its way to this drive: 4 MiB.
 const MAX_WINDOW_BLOCKS: u64 = 1024;
 /// Rows kept for the metadata that peering needs.
@@ -39,9 +41,6 @@ const WAIT_REPORTED_FOR: Duration = Duration::from_millis(250);
 const REFUSAL_REPORTED_FOR: Duration = Duration::from_millis(1500);
 const MOST_REPORTED: usize = 1024;
 const TRIM_REPORTED_FOR: Duration = Duration::from_secs(10);
-
-/// Enough for managers to hear of a shortage, and to purge twice.
-const WAIT_FOR_A_PURGE: Duration = Duration::from_secs(8);
 
 /// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
 const LOW_PERCENT: u64 = 92;
@@ -98,9 +97,7 @@ pub struct Reservations {
     short_since: Option<Time>,
     /// That has lasted so long that the credits still outstanding will not be handed back.
     are_credits_stuck: bool,
-    /// Until when a purge of the trash may make room.
-    trash_until: Time,
-    awaits_a_purge: bool,
+    pub purge_wait: PurgeWait,
     /// When a primary was last told that it is full.
     full_at: Cell<Option<Time>>,
     /// In the groups that this drive leads: the markers, or the blocks of resends, that each volume has
@@ -152,21 +149,14 @@ impl Reservations {
         let is_short = self.spare(space) < reserve(space);
         self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
         self.are_credits_stuck = self.short_since.is_some_and(|since| now - since > patience);
-        self.awaits_a_purge = now < self.trash_until
-            && self.short_since.is_none_or(|since| now - since < WAIT_FOR_A_PURGE);
+        self.purge_wait.tick(now, self.short_since, self.full_at.get(), space.reclaiming);
         self.hiding_trims.retain(|_, at| now - *at < TRIM_REPORTED_FOR);
         self.held_up.retain(|_, until| now < *until);
     }
 
-    /// What has just been purged takes a while to be freed.
-    pub fn hear_of_trash(&mut self, now: Time, has_trash: bool) {
-        self.trash_until =
-            if has_trash { Time(u64::MAX) } else { self.trash_until.min(now + WAIT_FOR_A_PURGE) };
-    }
-
     /// Whether writes are refused, or the next large one may be.
     pub fn is_full(&self, space: Space) -> bool {
-        self.is_out_of_room(space) && !self.awaits_a_purge
+        self.is_out_of_room(space) && !self.purge_wait.is_on()
     }
 
     fn is_out_of_room(&self, space: Space) -> bool {

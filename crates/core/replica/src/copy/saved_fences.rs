@@ -94,6 +94,9 @@ fn add_gap(cx: &mut Context, gap: Gap, head: Option<Version>) -> Result<Ticket, 
     let mut ticket = put(cx, kept_under, fence, head)?;
     // Only a store that has failed refuses a removal, and its next start finishes them.
     for change in remains(&cx.local.store, group, kept_under, gap) {
+        if matches!(change, Change::Delete { .. }) {
+            cx.local.reservations.purge_wait.note_purge();
+        }
         ticket = cx.submit(change, None)?;
     }
     Ok(ticket)

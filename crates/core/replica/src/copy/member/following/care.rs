@@ -88,6 +88,9 @@ fn submit(
         damage.retain_volumes(|volume| !saved_fences::is_deleted(cx, volume));
         return Ok(ticket);
     }
+    if matches!(operation, Operation::Prune { .. }) {
+        cx.local.reservations.purge_wait.note_purge();
+    }
     let mut change = change_for(operation, version);
     if let Some((object, blocks)) = blocks_of(&change) {
         // A sync can bring a delete ahead of the volume's last writes.

@@ -94,6 +94,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [SIGHUP ended a gateway that was still starting](early-sighup-ends-a-gateway.md)
 - [Another etcd could get round a rebuild's embargo](embargo-is-evaded.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](empty-etcd-confirms-the-restored-one.md)
+- [Empty terabytes slowed every backup and export](empty-terabytes-slow-backups.md)
 - [An emulated guest misses an interrupt](emulated-guest-misses-an-interrupt.md)
 - [A survivor on full drives served without its delta, and took its group with it](epoch-serves-without-a-delta.md)
 - [One erratic drive held up reads](erratic-drive-holds-up-reads.md)

@@ -18,7 +18,8 @@ const BLOCK: usize = PREFERRED_BLOCK as usize;
 const REQUEST_BYTES: u64 = 256 << 10;
 const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_REQUESTS: usize = 64;
-const STATUS_BYTES: u64 = 1 << 30;
+/// NBD's lengths have 32 bits.
+const STATUS_BYTES: u64 = (4 << 30) - (1 << 20);
 /// A changed run that is shorter is read without asking whether it was trimmed.
 const LONG_RUN: u64 = 1 << 20;
 

@@ -4,6 +4,7 @@
 //! piece had one.
 
 mod gathering;
+mod voids;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,8 +13,10 @@ use std::sync::{Arc, Weak};
 use holdfast_block::{BLOCK_BYTES, Block, Extent, LayerId, OBJECT_BYTES, Time};
 use slab::Slab;
 
-pub use self::gathering::Gathered;
-use self::gathering::{Beyond, Gathering, blocks_touched};
+pub use self::gathering::{Beyond, Gathered};
+use self::gathering::{Gathering, blocks_touched};
+pub use self::voids::Sought;
+use self::voids::Voids;
 use super::caller::{Caller, ClientCall};
 use super::piece::{Beneath, Piece, Work};
 use crate::context::{Context, Rare};
@@ -106,6 +109,7 @@ pub struct Requests {
     /// They must be dealt with before their answers leave the lane.
     pub ended_tries: Vec<EndedTry>,
     pins: BTreeMap<LayerId, Weak<LayerId>>,
+    pub voids: Voids,
 }
 
 impl Requests {
@@ -247,8 +251,15 @@ impl Requests {
         self.pins.range(..layer).next().is_none()
     }
 
-    pub fn look_ahead(&mut self, key: RequestKey, from_object: u32, end: u64) {
-        self.pending[key.0].answer.beyond = Some(Beyond { from_object, empty_until: end });
+    pub fn look_ahead(&mut self, key: RequestKey, beyond: Beyond) {
+        self.pending[key.0].answer.beyond = Some(Box::new(beyond));
+    }
+
+    /// Also those that the requests under way will find.
+    pub fn forget_voids(&mut self) {
+        self.voids = Voids::default();
+        let beyonds = self.pending.iter_mut().filter_map(|(_, it)| it.answer.beyond.as_mut());
+        beyonds.for_each(|it| it.lasting = None);
     }
 
     pub fn looks_ahead(&self, key: RequestKey, piece: Extent) -> bool {
@@ -335,6 +346,13 @@ impl Requests {
             });
             if let Some((kind, cost)) = pending.weight {
                 self.flows[kind as usize].end(cx.now, cost);
+            }
+            if let Some(&Beyond { empty_until, request_end, lasting: Some(sought), .. }) =
+                pending.answer.beyond.as_deref()
+                && pending.error.is_none()
+                && empty_until > request_end
+            {
+                self.voids.add(sought, pending.answer.range.end..empty_until);
             }
             self.used_bytes -= pending.cost_bytes;
             assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");

@@ -53,6 +53,9 @@ impl Volume {
         self.outstanding.retention.note_receipt(cx);
         self.outstanding.retention.follow(&grant);
         self.join_meeting(cx, &grant);
+        if self.spec().is_export() {
+            self.outstanding.requests.forget_voids();
+        }
         let old = &self.grant.volume;
         grant.volume.size_bytes = grant.volume.size_bytes.max(old.size_bytes);
         if grant.volume.layer > old.layer && !self.outstanding.requests.is_empty() {

@@ -1,5 +1,6 @@
 //! Block status and discards cost by what a volume holds, and miss none of it.
 
+use holdfast_block::LayerId;
 use holdfast_gateway::*;
 
 use crate::layers::{OLD, export, give_parent, on_parent, snapshot};
@@ -98,8 +99,80 @@ fn a_thin_export_finds_its_changes_in_a_few_requests() {
     let mut rig = grown(export());
     give_parent(&mut rig, 0, 500 * FAR, 7);
     give_parent(&mut rig, 1, 901 * FAR, 7);
-    let changes = |offset, length| Request::Changes { offset, length, since: OLD };
     assert_eq!(map(&mut rig, changes), (vec![901 * FAR], 2));
+}
+
+/// As [`map`], by a client that asks about an eighth of the volume at a time. It counts messages.
+fn map_in_parts(rig: &mut Rig, request: fn(u64, u32) -> Request) -> (Vec<u64>, u64) {
+    let (mut blocks, before, mut at) = (Vec::new(), rig.messages, 0);
+    while at < SIZE {
+        let asked = (SIZE - at).min(SIZE / 8);
+        let Some(Ok(Answer::Status(spans))) = rig.ask(request(at.into(), asked)) else {
+            panic!("no answer at {at}")
+        };
+        assert!(spans.iter().map(|it| it.length).sum::<u32>() <= asked);
+        for Span { length, hole } in spans {
+            if !hole {
+                blocks.extend(u64::from(at) / BLOCK..u64::from(at + length) / BLOCK);
+            }
+            at += length;
+        }
+    }
+    (blocks, rig.messages - before)
+}
+
+fn changes(offset: u64, length: u32) -> Request {
+    Request::Changes { offset, length, since: OLD }
+}
+
+#[test]
+fn a_thin_export_asks_once_about_an_empty_stretch_however_many_requests_it_spans() {
+    for request in [status, changes] {
+        let mut rig = grown(export());
+        let (_, before) = (rig.ask(request(0, MAX_DATA_BYTES)), rig.messages);
+        rig.ask(request(0, MAX_DATA_BYTES));
+        let for_one_request = rig.messages - before;
+        assert_eq!(map_in_parts(&mut rig, request).1, for_one_request);
+    }
+}
+
+#[test]
+fn a_thin_exports_empty_stretch_ends_at_its_next_data_and_answers_no_other_question() {
+    for object in [32, 255, 256, 257, 511, 512, 1023, 1024, 2047] {
+        let mut rig = grown(export());
+        let (old, new) = (object * FAR, 1500 * FAR + 255);
+        give_parent(&mut rig, 0, old, 7);
+        give_parent(&mut rig, 1, new, 7);
+        for _ in 0..2 {
+            assert_eq!(map_in_parts(&mut rig, changes).0, [new]);
+            assert_eq!(map_in_parts(&mut rig, status).0, [0, 1, FAR, old.min(new), old.max(new)]);
+        }
+        let unknown = Request::Changes { offset: 1600 << 20, length: 4096, since: LayerId(9) };
+        assert_eq!(rig.ask(unknown), Some(Err(Error::NoBaseline)));
+    }
+}
+
+#[test]
+fn a_thin_export_forgets_its_empty_stretches_with_their_baseline() {
+    for is_under_way in [false, true] {
+        let mut rig = grown(export());
+        rig.groups[1].holds_back = is_under_way;
+        let tag = rig.begin(changes(0, SIZE / 8));
+        rig.change_grant(|grant| grant.backing.baselines.clear());
+        rig.groups[1].holds_back = false;
+        rig.pass(3000);
+        assert!(matches!(rig.answer(tag), Some(Ok(_))));
+        assert_eq!(rig.ask(changes(1 << 30, SIZE / 8)), Some(Err(Error::NoBaseline)));
+    }
+}
+
+#[test]
+fn a_thin_volume_that_can_be_written_is_asked_about_anew() {
+    let mut rig = grown(Rig::new());
+    assert!(map_in_parts(&mut rig, status).0.is_empty());
+    assert_eq!(rig.ask(write(900 * FAR, 1)), DONE);
+    rig.save();
+    assert_eq!(map_in_parts(&mut rig, status).0, [900 * FAR]);
 }
 
 /// Each request looks up 32 objects before it looks ahead, and the next forgets what the groups told it.
@@ -111,7 +184,6 @@ fn known_bug_scattered_changes_cost_more_to_find_than_close_ones() {
         let blocks = Vec::from_iter((0..32).map(|it| it * objects_apart * FAR));
         blocks.iter().for_each(|&block| give_parent(&mut rig, 1, block, 7));
         let before = rig.messages;
-        let changes = |offset, length| Request::Changes { offset, length, since: OLD };
         assert_eq!(map(&mut rig, changes).0, blocks);
         rig.messages - before
     });

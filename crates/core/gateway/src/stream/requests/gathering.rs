@@ -8,6 +8,7 @@ use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Content};
 use smallvec::{SmallVec, smallvec};
 
+use super::voids::Sought;
 use crate::{Answer, Error, Span};
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -41,8 +42,11 @@ impl Gathered {
 pub struct Beyond {
     /// The pieces from this object on look ahead.
     pub from_object: u32,
-    /// Those that have finished have found nothing before this byte.
+    /// Those that have finished have found nothing before this byte, which may lie past the request's end.
     pub empty_until: u64,
+    pub request_end: u64,
+    /// Given if what they find will stay true.
+    pub lasting: Option<Sought>,
 }
 
 pub fn blocks_touched(range: &Range<u64>) -> usize {
@@ -53,7 +57,7 @@ pub struct Gathering {
     /// The request's bytes.
     pub range: Range<u64>,
     pub gathered: Gathered,
-    pub beyond: Option<Beyond>,
+    pub beyond: Option<Box<Beyond>>,
 }
 
 impl Gathering {
@@ -104,7 +108,8 @@ impl Gathering {
     fn spans(&self, holes: &[bool]) -> Vec<Span> {
         let mut spans: Vec<Span> = Vec::new();
         let blocks = (self.range.start / BLOCK_BYTES as u64..).map(|block| self.overlap(block));
-        let beyond = self.beyond.as_ref().map(|it| (self.range.end..it.empty_until, &true));
+        let empty_until = self.beyond.as_ref().map(|it| it.empty_until.min(it.request_end));
+        let beyond = empty_until.map(|end| (self.range.end..end, &true));
         for (bytes, &hole) in blocks.zip(holes).chain(beyond.filter(|it| !it.0.is_empty())) {
             let length = (bytes.end - bytes.start) as u32;
             match spans.last_mut() {

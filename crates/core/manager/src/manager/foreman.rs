@@ -65,7 +65,9 @@ impl Foreman {
 
     /// Each is known by the body that it would leave, until it has begun.
     fn spreadings(&mut self, view: View, config: &Config) -> Vec<(JobRequest, JobId)> {
-        if view.now < self.spreading_at || view.map.active_release() < Release::FOUR {
+        let may_spread =
+            view.map.active_release() >= Release::FOUR && !view.map.notices.balancer_paused;
+        if view.now < self.spreading_at || !may_spread {
             return Vec::new();
         }
         self.spreading_at = view.now + SPREADING_PERIOD;

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use holdfast_checker::Extent;
 use holdfast_manager::api::{JobState, Request};
 
-use crate::Failure;
+use super::super::succession::saved_write;
 use crate::dice::millis;
 use crate::guest::Workload;
 use crate::pools::SECOND;
+use crate::scenario::{Scenario, Topology};
 use crate::world::{MachineId, Role, World};
+use crate::{Failure, Profile};
 
 const STRETCH: Duration = Duration::from_secs(8);
 
@@ -119,4 +122,72 @@ fn a_clone_and_an_export_that_miss_the_whole_move_wait_and_then_read_on() -> Res
         world.into_tally().count("lane", "gateway: clone's read followed its parent's move") > 0
     );
     Ok(())
+}
+
+/// A volume of one group, in a pool of nine drives, has grown to the size of one and a half.
+fn with_a_grown_volume() -> Result<World<'static>, Failure> {
+    let mut scenario = Scenario::draw(0, Some(Profile::MovePlots));
+    let (servers_per_rack, drives_per_shard, drive_blocks) = (3, 1, 4096);
+    let (groups_per_drive, groups_per_volume) = (4, 1);
+    scenario.topology = Topology {
+        servers_per_rack,
+        drives_per_shard,
+        drive_blocks,
+        groups_per_drive,
+        groups_per_volume,
+        ..scenario.topology
+    };
+    scenario.spreads = true;
+    let mut world = World::new(scenario, None);
+    world.boot()?;
+    world.await_balance()?;
+    (world.nemesis.guests_rest, world.excuses.has_filled_drives) = (true, true);
+    let [small, large] = [1, drive_blocks * 3 / 2].map(|it| Workload::filler(&mut world.dice, it));
+    world.create_volume(small)?;
+    assert_eq!(world.disks[0].info.groups.len(), 1);
+    world.call(Request::Resize { name: "vol0".to_owned(), size_bytes: large.volume_bytes() })?;
+    world.run_for(STRETCH)?;
+    world.disks[0].workload = large;
+    Ok(world)
+}
+
+/// Writes these, with a pause after each, and gives those that were refused.
+fn fill(world: &mut World, regions: Vec<Extent>, pause: Duration) -> Result<Vec<Extent>, Failure> {
+    let mut refused = Vec::new();
+    for region in regions {
+        let before = world.tally.count("guest-error", "no-space");
+        world.dictate(0, &[saved_write(region)]);
+        world.await_answers()?;
+        refused.extend((world.tally.count("guest-error", "no-space") > before).then_some(region));
+        world.run_for(pause)?;
+    }
+    Ok(refused)
+}
+
+#[test]
+fn a_grown_volume_is_spread_as_it_fills_but_not_while_the_balancer_is_paused() -> Result<(), Failure>
+{
+    let mut world = with_a_grown_volume()?;
+    let mut first = Vec::from_iter(world.disks[0].workload.regions());
+    let rest = first.split_off(first.len() / 4);
+    let has_moved = |it: &World| it.mover.bodies_of(it.disks[0].info.id).next().is_some();
+    world.call(Request::PauseBalancer { paused: true })?;
+    assert_eq!(fill(&mut world, first, Duration::ZERO)?, []);
+    assert!(!world.run_until(STRETCH * 2, has_moved)?);
+    world.call(Request::PauseBalancer { paused: false })?;
+    assert!(world.run_until(STRETCH, has_moved)?);
+    assert_eq!(fill(&mut world, rest, millis(1000))?, []);
+    world.quiesce()?;
+    world.judge()
+}
+
+#[test]
+#[should_panic = "the pool has room"]
+fn known_bug_a_grown_volume_that_is_filled_quickly_is_refused_room() {
+    let mut world = with_a_grown_volume().unwrap();
+    let all = Vec::from_iter(world.disks[0].workload.regions());
+    let refused = fill(&mut world, all, Duration::ZERO).unwrap();
+    world.run_for(STRETCH * 4).unwrap();
+    assert_eq!(fill(&mut world, refused.clone(), millis(100)).unwrap(), [], "it is not spread");
+    assert_eq!(refused, [], "the pool has room");
 }

@@ -61,15 +61,16 @@ waits for room. A pool in fewer than three racks has no groups, so the command i
 
 ### The rules
 
-These are the 24 of `Rule` in `testing/model/src/moves`. For each, a test leaves it out and finds a violation.
+These are the 26 of `Rule` in `testing/model/src/moves`. For each, a test leaves it out and finds a violation.
 
 | About | Rule | Without it |
 |---|---|---|
 | Gaps | The new body has a fresh id. | The move can never finish. |
-| | Neighbours' gaps spare it from the beginning. | A rebuild takes the volume for deleted. |
+| | Neighbours' gaps spare it from the beginning. | The move can never finish. |
 | The map | The turn is saved before it takes effect. | A rebuilt map does not know the layer that is being written. |
-| | So is the end. An entry goes to the body that takes writes, under that body's id. | The purge takes the only entry that could be used. |
-| | A rebuild first finds the newest entry. A gap is then a delete if that entry needs the body, and otherwise not. | A moved volume is deleted, or a deleted one returns in part. |
+| | So is the end. An entry goes to the body that takes writes, under that body's id. | A rebuilt map needs a body that is erased. |
+| | A rebuild goes by the newest entry, and one body's gap is no delete. So a delete erases the body that takes writes last. | A moved volume is deleted, or a deleted one returns in part. |
+| | A rebuild that cannot read one body leaves the volume out if it may have turned to that one, or turned back. The stage `Turning` is saved in the old body for that. | A rebuilt map does not know the layer that has the latest writes. |
 | The holder | It serves nothing until it has fenced every home. | A deposed gateway goes on in the old body. |
 | | A flush waits for both bodies. A retained write is resent to its layer's home. | A saved write is lost. |
 | | It reads the other body on a stream, and not as a clone's parent. | After a cut, the read overtakes a resend. |
@@ -96,7 +97,8 @@ From every state it also plays the move to its end with room, and a cancel to it
 | 2 | 1 | | 333,872 | Yes |
 | 1 | 1 | A migration, or a forced detach | 1,593,798 | Yes |
 | 1 | 0 | A snapshot, a deleted snapshot, and their merges | 589,569 | Yes |
-| 1 | 1 | A full goal, a garbled copy, a delete | 358,160 | Yes |
+| 1 | 1 | A full goal, a garbled copy, a delete | 351,578 | Yes |
+| 1 | 0 | Those three, and rebuilds that cannot read one body | 107,863 | Yes |
 | 2 | 1 | A migration, or a forced detach | 7,792,049 | No |
 | 2 | 1 | Snapshots and merges | 12,377,669 | No |
 | 1 | 0 | Both of those | 13,495,887 | No |
@@ -114,16 +116,15 @@ None has a violation, and no search has everything at once. The suite's share is
 
 ### Where the code departs from the model
 
-These were argued, and are exercised by the simulator and by directed tests. The model was not changed to match.
+The code first departed in six places. The model has since been given the stage `Turning`, the order of a delete's purges, and the rule that one body's gap is no delete.
+Its first rebuild that could not read a body found [a bug](bugs/rebuild-undoes-a-cancelled-move.md), in nine steps. These differences remain, and are argued.
 
-| The code | Why |
+| The code | Why that is safe |
 |---|---|
-| Exports and clones only ever read the main body. A snapshot that is taken after the turn is ready only at the end. | No reader but the holder then needs two bodies. |
-| A move is first only **planned**: it has its id and groups, and no new layer. That begins once any merge has ended. | Servers need no way to stop a merge. Gaps spare the body from the transaction that draws its id. |
-| Before the turn, the stage `Turning` is saved in the old body. | A rebuild that cannot read the new body then knows that it may lack writes, and leaves the volume unclaimed. The model's rebuild hears every drive. |
-| A rebuild takes a volume for deleted only if all the bodies of its newest entry are erased. It ignores a delete that names no body as late as the latest main one. | A rebuild without the new pool may have taken the end for a delete. |
-| A delete in mid-move purges the body that takes no writes first. | So the last entry to go is the one that tells of both. |
-| Pieces are compared, and not digests of layers. | The cursor can then resume in the middle of a layer. |
+| Exports and clones only ever read the main body. A snapshot that is taken after the turn is ready only at the end. So no reader but the holder needs two bodies. | It does a part of what the model allows. Before the end, a ready snapshot has all its layers in the main body, which is their home. After it, a reader has the new main body, or the old one and so the first homes. The model checks both. A snapshot that becomes ready later promises less. |
+| A move is first only **planned**: it has its id and groups, and no new layer. That begins once any merge has ended. So servers neither stop a merge nor refuse a late order for one. | The model's rule is there to keep blocks from changing layers once they may be carried. Here every group has reported its merge as durable, and none is ordered from the plan on. A late order finds the layers that it would empty already empty, and they are sealed. A rebuilt map may not know of a merge, but it gives the groups new configs, and no merge outlasts its epoch. Half a merge changes no reader's view. Nothing is sent to a planned body, and gaps spare it from the transaction that draws its id. |
+| A rebuild ignores a delete that names no body as late as the latest main one. A rebuild without the new pool may have taken the end for a delete, and saved that. | The model's rebuilds save nothing, so it has no such entry. A real delete names the body that takes writes, which is the main one or a later one, so it is not ignored. Ignoring one can only keep a volume. |
+| Pieces are compared, and not digests of layers, so that the cursor can resume in the middle of a layer. | The model has one block, for which the two are the same. A sealed layer never changes, so it does not matter when each piece is compared. The cursor passes an object only once all its pieces are durable and compared, and is numbered after them, so no cut keeps it without them. A layer counts as carried only once every source has been listed to its end. |
 
 ### What it leaves out
 
@@ -153,7 +154,8 @@ Paths are under `crates/`. All new bytes belong to release 4.
 | The holder, and readers | `core/gateway/src/volume/{bodies,layers}.rs` | `core/gateway/tests/lane/bodies.rs` |
 | The command | `holdfast/src/commands/moves.rs` | `holdfast/tests/cluster/moves.rs` |
 
-The simulator's profiles `moves` and `lostmoves` borrow the stories of other profiles, while [a colleague](../testing/sim/src/mover.rs) keeps moving volumes and cancels some of the moves. No other profile has any.
+The simulator's profiles `moves` and `lostmoves` borrow the stories of other profiles, while [a colleague](../testing/sim/src/mover.rs) keeps moving volumes and cancels some of the moves.
+[`moveplots`](../testing/sim/src/story/move_plots.rs) makes its own: of a volume with lost blocks, or with a hindrance at every step. No other profile has any.
 
 ## What it costs
 
@@ -179,15 +181,18 @@ No run has lost a write or given a wrong answer.
 - **A rebuild that prefers the entry with the latest main body would lose data.** An end that was saved and then overtaken by a cancel would win. That was found by reasoning, and entries are ordered by version.
 - **Spreading at first never began for a volume of most of its pool.** It was counted twice, so the pool passed for a thin one. A volume that is filling its groups is now spread however thin the pool is.
 - **A gateway that heard of the end and of a new layer at once** showed its new permit to the body that it had left, whose server logged a refusal. Two of 196 seeds found that.
+- **No seed had ever carried a lost block.** `moveplots` now loses blocks above older data, above nothing and beneath newer data, and checks the errors of the guest, a clone and each snapshot. It found no fault.
+- 525 fresh seeds of `moves`, from 8100000, found none either.
 - A volume that never moves is not affected: 15 seeds of five other profiles gave the same digests with and without this code.
 
 ## What is left
 
-- **A loss that is accepted between the turn and the end leaves the volume in both pools for good.** It can still be read, and must be copied to a new volume. Carrying the absent blocks as given up would end that.
+- **A loss that is accepted between the turn and the end leaves the volume in both pools for good.** It can still be read, and must be copied to a new volume. After such a loss every absent block reads as an error,
+  and only the group's record says so. The other body would have to inherit that, or be given a marker for every block of the volume's size. Either is a change of protocol.
 - Between the turn and the end, a snapshot is not ready, and reads do not look ahead over empty space.
 - A guest that fills a grown volume faster than it is spread gets `ENOSPC` for a while.
-- The model should gain the departures above, and above all a rebuild that does not hear every drive.
-- The two profiles have had only some hundreds of seeds. They have no upgrades, and their volumes are never spread, so only real clusters test that.
+- The model takes an intent for one step. So it lacks an end that is saved and then overtaken by a cancel, which [a rebuild without the old pool can take for the end](bugs/rebuild-undoes-a-cancelled-move.md#what-is-left).
+- The two profiles have had only some hundreds of seeds. They have no upgrades, and their volumes are never spread, so only directed tests cover that.
 - No fuzzer is aimed at a carrier's messages, and no test retypes a Cinder volume to a tier that exists.
 - A fetch's time is not told to the steering of background work, as a catch-up's is.
 - Volumes that have never been attached could now be [placed again](one-check-for-many-volumes.md#what-is-left).

@@ -306,6 +306,7 @@ A name that begins `known_bug_` is that of a test while its bug was open. A repr
 - [Managers refused every map that they rebuilt](rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](rebuild-refused-after-a-group-moved.md)
 - [A rebuild trusted a record that had never served](rebuild-trusts-a-drop-that-never-served.md)
+- [A rebuild without the old pool undid a cancelled move](rebuild-undoes-a-cancelled-move.md)
 - [A rebuild undid commands that succeeded meanwhile under another etcd](rebuild-undoes-the-other-etcds-commands.md)
 - [Deleting snapshots made no room for a rebuild](rebuild-waits-for-merges.md)
 - [Rebuilds were given more room than a drive had](rebuilds-are-given-the-same-room.md)

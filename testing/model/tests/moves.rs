@@ -1,15 +1,22 @@
-//! The planned move of a volume holds in every state within these bounds, and fails as soon as any one
+//! The move of a volume holds in every state within these bounds, and fails as soon as any one
 //! rule is left out.
 
 use holdfast_model::moves::Rule::*;
 use holdfast_model::moves::{Bounds, Moves, Rule};
 
-const PLAIN: Bounds =
-    Bounds { writes: 1, cuts: 0, hands_over: false, snapshots: false, mishaps: false };
+const PLAIN: Bounds = Bounds {
+    writes: 1,
+    cuts: 0,
+    hands_over: false,
+    snapshots: false,
+    mishaps: false,
+    dark_bodies: false,
+};
 const CUT: Bounds = Bounds { writes: 2, cuts: 1, ..PLAIN };
 const HANDOVER: Bounds = Bounds { cuts: 1, hands_over: true, ..PLAIN };
 const SNAPSHOTS: Bounds = Bounds { snapshots: true, ..PLAIN };
 const MISHAPS: Bounds = Bounds { cuts: 1, mishaps: true, ..PLAIN };
+const DARK: Bounds = Bounds { mishaps: true, dark_bodies: true, ..PLAIN };
 
 fn assert_holds(bounds: Bounds) {
     let verdict = Moves { bounds, without: None }.check(2);
@@ -48,6 +55,11 @@ fn holds_if_the_destination_fills_or_garbles_or_the_volume_is_deleted() {
 }
 
 #[test]
+fn holds_if_the_map_is_rebuilt_without_either_body() {
+    assert_holds(DARK);
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn holds_within_wider_bounds() {
     assert_holds(Bounds { writes: 2, ..HANDOVER });
@@ -58,11 +70,9 @@ fn holds_within_wider_bounds() {
 #[test]
 fn fails_if_a_gap_or_an_entry_is_misread() {
     let cases = [
-        (GapsSpareBothBodies, MISHAPS),
-        (SaveTheEndFirst, PLAIN),
         (SaveInTheWritingBody, PLAIN),
         (RetiredBodyIsNoDelete, PLAIN),
-        (EitherGapIsADelete, MISHAPS),
+        (EraseTheWritingBodyLast, MISHAPS),
     ];
     assert_breaks("only a delete ends a volume, and for good", &cases);
 }
@@ -70,11 +80,13 @@ fn fails_if_a_gap_or_an_entry_is_misread() {
 #[test]
 fn fails_if_a_rebuild_can_miss_the_turn() {
     assert_breaks("each layer has one owner", &[(SaveTheTurnFirst, PLAIN)]);
+    assert_breaks("saved stays saved", &[(DoubtTheTurn, DARK), (DoubtTheTurnBack, DARK)]);
 }
 
 #[test]
 fn fails_if_a_write_is_left_behind() {
     let cases = [
+        (SaveTheEndFirst, PLAIN),
         (FlushBothBodies, PLAIN),
         (ResendToTheHome, PLAIN),
         (CopyOnlySealed, PLAIN),
@@ -114,6 +126,9 @@ fn fails_if_the_source_is_erased_too_soon() {
 
 #[test]
 fn fails_if_there_is_no_way_on_or_back() {
-    assert_breaks("with room, the move can finish", &[(FreshId, MISHAPS)]);
+    assert_breaks(
+        "with room, the move can finish",
+        &[(FreshId, MISHAPS), (GapsSpareBothBodies, MISHAPS)],
+    );
     assert_breaks("without room, it can be cancelled", &[(TurnBack, PLAIN)]);
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: an order is never withdrawn, since one that was sent can arrive at any time.
 
-use super::state::{ABSENT, BODIES, MergeOrder, NEW, OLD, Phase, Record, State};
+use super::state::{ABSENT, MergeOrder, NEW, OLD, Phase, Record, State};
 use super::{Decision, Moves, Rule};
 use crate::steps::require;
 
@@ -12,21 +12,27 @@ impl Moves {
         let (homes, writing_body) = (next.homes, next.homes.writing_body());
         let is_going_forward = next.phase == Phase::Moving { goal: NEW as u8 };
         let mut is_saved = true;
-        require(next.phase != Phase::Deleted || decision == Decision::Rebuild)?;
+        let is_a_rebuild = matches!(decision, Decision::Rebuild | Decision::RebuildWithout(_));
+        require(next.phase != Phase::Deleted || is_a_rebuild)?;
         match decision {
             Decision::Begin => {
                 require(next.phase == Phase::Before)?;
                 next.phase = Phase::Moving { goal: NEW as u8 };
                 next.homes = homes.with_a_layer_in(OLD);
             }
+            Decision::PrepareToTurn => {
+                require(self.bounds.dark_bodies && is_going_forward && writing_body == OLD)?;
+                next.is_turning = true;
+            }
             Decision::Turn => {
                 require(is_going_forward && writing_body == OLD)?;
+                require(std::mem::take(&mut next.is_turning) == self.bounds.dark_bodies)?;
                 next.homes = homes.with_a_layer_in(NEW);
                 is_saved = self.obeys(Rule::SaveTheTurnFirst);
             }
             Decision::Cancel => {
                 require(is_going_forward)?;
-                next.phase = Phase::Moving { goal: OLD as u8 };
+                (next.phase, next.is_turning) = (Phase::Moving { goal: OLD as u8 }, false);
                 if writing_body == NEW {
                     require(self.obeys(Rule::TurnBack))?;
                     next.homes = homes.with_a_layer_in(OLD);
@@ -54,11 +60,15 @@ impl Moves {
                 (next.holder, second.grant) = (1, Some(homes));
             }
             Decision::Delete => {
-                (next.phase, state.was_deleted) = (Phase::Deleted, true);
+                (next.phase, next.is_turning, state.was_deleted) = (Phase::Deleted, false, true);
                 state.gateways = Default::default();
             }
             Decision::Rebuild => {
                 state.map = self.rebuilt(state).unwrap_or(Record { phase: Phase::Deleted, ..next });
+                return Some(());
+            }
+            Decision::RebuildWithout(dark) => {
+                state.map = self.rebuilt_without(state, dark)?;
                 return Some(());
             }
         }
@@ -88,11 +98,17 @@ impl Moves {
         let newest = usize::from(state.newest_entry);
         let mut entries = [newest, 1 - newest].into_iter().filter(|&body| !is_erased(body));
         let entry = entries.find_map(|body| state.bodies[body].entry)?;
-        let is_a_delete = |body| match entry.needs(body) {
-            true => self.obeys(Rule::EitherGapIsADelete),
-            false => body == OLD && !self.obeys(Rule::RetiredBodyIsNoDelete),
+        (!is_erased(OLD) || self.obeys(Rule::RetiredBodyIsNoDelete)).then_some(entry)
+    }
+
+    /// `None` if the volume is left out.
+    fn rebuilt_without(&self, state: &State, dark: usize) -> Option<Record> {
+        let entry = state.bodies[1 - dark].entry?;
+        let may_be_outdated = match dark {
+            NEW => entry.is_turning && self.obeys(Rule::DoubtTheTurn),
+            _ => matches!(entry.phase, Phase::Moving { .. }) && self.obeys(Rule::DoubtTheTurnBack),
         };
-        (0..BODIES).all(|body| !(is_erased(body) && is_a_delete(body))).then_some(entry)
+        (!may_be_outdated).then_some(entry)
     }
 
     pub(super) fn send_orders(&self, state: &mut State) {

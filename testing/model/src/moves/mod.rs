@@ -1,5 +1,5 @@
-//! A volume that moves to other groups while it is in use, as journal/moving-a-volume.md plans it.
-//! The product does not do this yet.
+//! A volume that moves to other groups while it is in use, as journal/moving-a-volume.md describes it.
+//! That also lists where the product differs.
 //!
 //! Invariant: each layer has one home, which is one of the volume's two *bodies*. Only sealed layers
 //! are copied, and nobody reads a copy until the move ends.
@@ -18,7 +18,7 @@ mod state;
 use stateright::{Model, Property};
 
 pub use self::state::State;
-use self::state::{BODIES, GATEWAYS};
+use self::state::{BODIES, GATEWAYS, NEW, OLD};
 use crate::Verdict;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,8 +35,12 @@ pub enum Rule {
     SaveInTheWritingBody,
     /// To a rebuild, the gap of a body that the newest entry has retired is no delete.
     RetiredBodyIsNoDelete,
-    /// The gap of either body that it still needs is one.
-    EitherGapIsADelete,
+    /// A delete erases the body that takes writes last, since that has the entry which tells of it.
+    EraseTheWritingBodyLast,
+    /// A rebuild that cannot read the new body leaves the volume out if the old one says that a turn may follow.
+    DoubtTheTurn,
+    /// So does one that cannot read the old body, while the move can still be cancelled.
+    DoubtTheTurnBack,
     /// A holder serves nothing until it has fenced every layer's home.
     FenceEveryHome,
     /// A flush waits for the writes to both bodies.
@@ -85,6 +89,8 @@ pub struct Bounds {
     pub snapshots: bool,
     /// The new body's drives fill, a copy is garbled on its way, and the volume is deleted.
     pub mishaps: bool,
+    /// A rebuild may go on without either body.
+    pub dark_bodies: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -106,6 +112,8 @@ pub enum Step {
 pub enum Decision {
     /// Adds the new body, and starts a layer in the old, so that all before it can be copied.
     Begin,
+    /// Says in the old body that a turn may follow. Only a rebuild without the new one reads that.
+    PrepareToTurn,
     /// Starts a layer in the new body.
     Turn,
     /// Makes the old body the goal. After the turn, it also starts a layer there.
@@ -119,6 +127,8 @@ pub enum Decision {
     Delete,
     /// etcd is lost, and the map is made again from the catalogs.
     Rebuild,
+    /// The same, from only the other body's. A volume that is left out waits for the next rebuild, so that is no step.
+    RebuildWithout(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,10 +200,12 @@ impl Model for Moves {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use {BodyStep::*, Decision::*, GatewayStep::*};
-        let Bounds { hands_over, snapshots, mishaps, .. } = self.bounds;
+        let Bounds { hands_over, snapshots, mishaps, dark_bodies, .. } = self.bounds;
         let mut decisions = vec![Begin, Turn, Cancel, End, Rebuild];
         decisions.extend([Migrate, Force].iter().filter(|_| hands_over));
         decisions.extend([Snapshot, DeleteFirstSnapshot].iter().filter(|_| snapshots));
+        let in_the_dark = [PrepareToTurn, RebuildWithout(OLD), RebuildWithout(NEW)];
+        decisions.extend(in_the_dark.iter().filter(|_| dark_bodies));
         decisions.extend(mishaps.then_some(Delete));
         steps.extend(decisions.into_iter().map(Step::Manager).chain([Step::PowerCut]));
         for gateway in 0..if hands_over { GATEWAYS } else { 1 } {

@@ -105,7 +105,8 @@ fn ends_in(model: &Moves, mut state: State, decision: Decision, goal: usize) -> 
     use {BodyStep::*, GatewayStep::*};
     let holder = |step| Step::Gateway(state.map.holder.into(), step);
     let vacating = |body| [holder(Open(body)), Step::Body(body, Save), holder(Release(body))];
-    let first = [Step::Manager(decision), holder(Hear)].into_iter();
+    let first =
+        [Decision::PrepareToTurn, decision].map(Step::Manager).into_iter().chain([holder(Hear)]);
     let first = first.chain([vacating(OLD), vacating(NEW)].into_iter().flatten());
     for step in first.chain([Step::Body(1 - goal, Seal)]) {
         model.take(&mut state, step);

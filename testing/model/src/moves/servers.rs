@@ -52,7 +52,10 @@ impl Moves {
                 body.durable = body.held;
             }
             BodyStep::Erase => {
+                let is_last =
+                    id == map.homes.writing_body() && self.obeys(Rule::EraseTheWritingBodyLast);
                 require(map.phase != Phase::Before && !map.needs(id))?;
+                require(other.is_erased || !is_last)?;
                 body.is_erased = true;
             }
             BodyStep::DeleteNeighbour => {

@@ -37,6 +37,7 @@ pub enum Phase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Record {
     pub phase: Phase,
+    pub is_turning: bool,
     pub homes: Homes,
     pub holder: u8,
     /// One bit for the top layer of each.
@@ -149,7 +150,8 @@ impl Record {
 impl State {
     pub(super) fn new() -> Self {
         let homes = Homes { writing: 1, in_new: 0 };
-        let map = Record { phase: Phase::Before, homes, holder: 0, snapshots: 1 };
+        let map =
+            Record { phase: Phase::Before, is_turning: false, homes, holder: 0, snapshots: 1 };
         let mut held = Contents::default();
         held.blocks[0] = FIRST;
         let (fence, entry) = (Some(0), Some(map));

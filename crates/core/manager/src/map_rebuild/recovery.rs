@@ -411,13 +411,18 @@ impl Recovered {
         volume.spec.homes().any(|(_, groups)| self.may_lack_a_change(groups))
     }
 
-    /// The record that follows is saved only in the new body, where the guest then writes.
+    /// The record of a turn, or of a turn back, is saved only in the body where the guest then writes.
     fn leave_out_volumes_that_may_have_turned(&mut self) {
         let may_have_turned = |it: &&VolumeRecord| {
             it.moving().is_some_and(|it| it.stage == Stage::Turning)
                 && it.other_body().is_some_and(|it| self.may_lack_a_change(&it.groups))
         };
-        for volume in Vec::from_iter(self.volumes().filter(may_have_turned).cloned()) {
+        let may_have_turned_back = |it: &&VolumeRecord| {
+            it.spec.second_home().is_some_and(|it| it.until.is_none())
+                && self.may_lack_a_change(&it.spec.groups)
+        };
+        let in_doubt = self.volumes().filter(|it| may_have_turned(it) || may_have_turned_back(it));
+        for volume in Vec::from_iter(in_doubt.cloned()) {
             self.leave_out(&volume);
             self.losses.push(format!(
                 "Volume {} ({}) was moving, and may have gone on in groups that could not be read. It is \

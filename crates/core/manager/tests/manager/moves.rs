@@ -6,16 +6,19 @@ use holdfast_manager::api::{
     ProjectSettings, RebuildMap, Request, Response, SnapshotName, SnapshotState, VolumeInfo,
 };
 use holdfast_map::{Right, VolumeSpec};
-use holdfast_wire::control::{FromManager, Headroom, LaneReport, VolumeReport, VolumeState};
+use holdfast_wire::control::{
+    CopyState, FromManager, Headroom, LaneReport, Stall, VolumeReport, VolumeState,
+};
 
 use crate::attachments::{show, tell};
 use crate::jobs::{ask, crash_managers, of_db};
+use crate::loss::accept;
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
 use crate::pools::{create_in, with_pools};
 use crate::server::Bay;
 use crate::snapshots::{clone, delete, run, take};
 use crate::volumes::{attach, grants, refusal, start, volume_report};
-use crate::world::World;
+use crate::world::{GRACE_S, World};
 
 /// `db` is in the default pool, which has the first six servers.
 fn two_pools() -> World {
@@ -286,6 +289,55 @@ fn a_rebuild_without_the_new_pool_neither_deletes_a_moved_volume_nor_brings_its_
         let after = show(&mut world);
         assert_eq!((after.groups, after.moving_to), (before.groups, before.moving_to));
     }
+}
+
+/// Since the cancel the guest has written to the old body, in a layer that the new one has not heard of.
+#[test]
+fn a_rebuild_without_the_old_pool_does_not_undo_a_cancel() {
+    let (mut world, job) = turned();
+    ask(&mut world, JobRequest::Cancel { id: job.id });
+    let cancelled = spec(&mut world);
+    assert_eq!(cancelled.writing_body(), cancelled.main_body());
+    lose_etcd_and_managers(&mut world);
+    world.servers[..6].iter_mut().for_each(|it| it.up = false);
+    let done = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
+    assert_eq!(done.state, MapRebuildState::Done, "{done:?}");
+    world.run(10);
+    assert_eq!(names(&mut world), [""; 0], "it would be served without those writes");
+    world.servers.iter_mut().for_each(|it| it.up = true);
+    world.run(10);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, MapRebuildState::Done);
+    world.run(10);
+    start(&mut world, 0, "a", 2);
+    assert_eq!(spec(&mut world), cancelled);
+}
+
+#[test]
+#[should_panic = "so it stays in both places"]
+fn known_bug_a_loss_after_the_turn_leaves_a_volume_in_both_pools() {
+    let (mut world, job) = turned();
+    let lost = show(&mut world).groups[0];
+    let group = world.groups().into_iter().find(|it| it.id == lost).unwrap();
+    let stall = Stall::TooFewVotes { voters: vec![], outdated: vec![], missing: vec![] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    for bay in world.servers.iter_mut().flat_map(|it| &mut it.bays) {
+        if group.counts(bay.drive) && bay.drive != group.primary {
+            *bay = Bay::blank(DriveId(bay.drive.0 + 1));
+        }
+    }
+    world.run(2 * GRACE_S);
+    run(&mut world, [Request::AcceptLoss(accept(&[lost]))]);
+    world.script.primaries_say = None;
+    world.run(2 * GRACE_S);
+    holder_follows(&mut world, true);
+    assert_eq!(world.status(0).stalled_groups, []);
+    // Either way out would do.
+    if look(&mut world, &job).state == JobState::Running {
+        world.call(0, Request::Job(JobRequest::Cancel { id: job.id.clone() })).ok();
+        holder_follows(&mut world, true);
+    }
+    let job = look(&mut world, &job);
+    assert_ne!(job.state, JobState::Running, "{job:?}");
 }
 
 #[test]

@@ -25,6 +25,10 @@ const OVERLOAD: Congestion = Congestion {
 };
 
 fn simulate(congestion: Congestion) -> Congested {
+    simulate_seed(congestion, 0)
+}
+
+fn simulate_seed(congestion: Congestion, seed: u64) -> Congested {
     let fleet = Fleet {
         racks: 12,
         servers: 12,
@@ -36,7 +40,7 @@ fn simulate(congestion: Congestion) -> Congested {
         fewest_groups_per_volume: None,
         groups_per_volume: Some(4),
         instant_drives: true,
-        seed: 0,
+        seed,
     };
     let outcome = fleet.simulate_congestion(congestion, &mut |_| {}).unwrap();
     assert_eq!(outcome.gateways_stuck, 0, "{outcome:?}");
@@ -128,4 +132,15 @@ fn known_bug_a_short_queue_drops_many_packets_as_an_overload_begins() {
         packets_lost * 20 < packets,
         "it lost {packets_lost} of all packets, and carried {packets}"
     );
+}
+
+/// About two seeds in three show it, and the first ends the test.
+#[test]
+#[should_panic = "changed groups"]
+fn known_bug_an_overload_of_cores_drops_the_busiest_follower() {
+    let for_each_message = Duration::from_micros(600);
+    for seed in 1..=12 {
+        let it = simulate_seed(Congestion { shared: None, for_each_message, ..OVERLOAD }, seed);
+        assert!(it.proposals.is_empty(), "seed {seed} changed groups: {:?}", it.proposals);
+    }
 }

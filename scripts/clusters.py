@@ -42,6 +42,7 @@ class Cluster:
             cluster = cls(holdfast, pathlib.Path(folder))
             cleanup.callback(cluster.run, "local", "down", "--discard-retained")
             output([holdfast, "local", "up", "--detach", "--dir", folder, *options])
+            cleanup.callback(subprocess.run, f"cp -r {folder}/logs {place}/", shell=True)
             yield cluster
 
     def command(self, *words):

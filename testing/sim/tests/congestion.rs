@@ -43,6 +43,7 @@ fn simulate_seed(congestion: Congestion, seed: u64) -> Congested {
         seed,
     };
     let outcome = fleet.simulate_congestion(congestion, &mut |_| {}).unwrap();
+    println!("\nOUT {} {:?}", outcome.commits, outcome.proposals.values().collect::<Vec<_>>());
     assert_eq!(outcome.gateways_stuck, 0, "{outcome:?}");
     outcome
 }

@@ -52,7 +52,7 @@ impl Overload {
     }
 
     fn outlasts_a_dip(&self, now: Time) -> bool {
-        self.sound_at - self.began >= PROVEN_AFTER && now - self.sound_at < LONGEST_DIP
+        self.sound_at - self.began >= PROVEN_AFTER && now - self.sound_at < LONGEST_DIP 
     }
 
     /// A long queue has `stood` so long on its path.
@@ -72,9 +72,10 @@ impl Overload {
                 self.sound_at = now;
                 held(enough)
             }
-            State::Held { enough, .. } if is_waiting && self.outlasts_a_dip(now) => held(enough),
+            State::Held { enough, .. } if is_waiting && self.outlasts_a_dip(now) && std::env::var("OLD").is_err() && (stood < DRAINS_WITHIN || std::env::var("STOOD").is_err()) && (stood.is_zero() || std::env::var("QUICK").is_err()) => held(enough),
             // One lost packet stops a link for 200 ms, so a short dip says nothing.
             State::Held { until, .. } if is_waiting && now >= until => {
+                eprintln!("{}", format!("TRU {} {} {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), cost, stood.as_millis()));
                 State::Futile { until: until + FUTILE_FOR }
             }
             State::Held { until, .. } | State::Futile { until } if now >= until => State::Clear,

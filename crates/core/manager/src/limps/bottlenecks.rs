@@ -88,6 +88,7 @@ impl Bottlenecks {
                 round.late_racks().filter(|&it| gateways_hold_back || round.has_queues_outside(it));
             self.last_seen.extend(full.map(|rack| (rack, now)));
         }
+        eprintln!("{}", format!("TRM {}", self.last_seen.values().filter(|&&it| it == now).count()));
         self.last_seen.retain(|_, at| now - *at <= WINDOW);
     }
 

@@ -93,6 +93,7 @@ impl Limps {
         for &(drive, lateness) in &report.drives {
             let Some(record) = map.drives.get(&drive) else { continue };
             let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
+            eprintln!("{}", format!("TRH {:?} {:?} {} {} {:?} {:?}", from, follower.server, u8::from(primary.rack == follower.rack), lateness.operations, lateness.on_the_way.took, lateness.on_the_way.late));
             self.congestion.hear(primary, follower, lateness.operations, &lateness.on_the_way);
             self.drives_congestion.hear(primary, follower, lateness.operations, &lateness.in_drive);
             self.bottlenecks.hear(primary, follower, &lateness);
@@ -108,6 +109,7 @@ impl Limps {
     }
 
     pub fn hear_lane(&mut self, gateway: GatewayId, backlog: Backlog) {
+        eprintln!("{}", format!("TRB {}", if backlog == Backlog::Standing { 1 } else { 0 }));
         self.backlogs.hear(gateway, backlog);
     }
 
@@ -140,6 +142,7 @@ impl Limps {
         self.drives_congestion.end_round(now, false);
         let is_overloaded = self.is_congested() || self.backlogs.are_standing();
         self.overloaded_since = self.overloaded_since.or(Some(now)).filter(|_| is_overloaded);
+        eprintln!("{}", format!("TRR {} {} {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), u8::from(self.is_congested()), u8::from(self.backlogs.are_standing())));
         if self.is_congested() {
             timings.0.clear();
             return self.strike_round(now, lasted, map);
@@ -148,6 +151,7 @@ impl Limps {
         self.slower_kinds = timings.0.iter().filter_map(slower).collect();
         self.findings = Vec::from_iter(timings.0.values_mut().flat_map(Peers::end_round));
         self.findings.sort_by_key(Finding::rank);
+        for it in &self.findings { eprintln!("{}", format!("TRF {} {} {:?}", u8::from(it.is_lasting), it.evidence.late_by.as_millis(), it.limper)); }
         self.findings.extend(self.flaps.end_round(now, map));
         let are_drives_full = self.drives_congestion.is_on();
         self.findings.retain(|it| !(are_drives_full && matches!(it.limper, Limper::Drive(_))));

@@ -149,3 +149,22 @@ The same run read these as they landed.
 | The simulator records a deposed guest's second connection beside its first | As strict. That guest's requests are still judged, as its own and not as its successor's. |
 | The simulator's excuses and remains go by a volume's bodies | As strict for old seeds, where a volume has one. With moves, a loss in any body that it has had excuses that block, and twice as many catalog blocks may remain. |
 | Cinder's retype to a tier that does not exist raises | As strict. No test retypes to one that exists. |
+
+## The last changes
+
+Another separate model run, which wrote none of them, read these. It ran none, except the stories.
+
+| Change | Verdict |
+|---|---|
+| The simulator judges `status` only by time without faults (`1aa75c758`) | Slightly **weaker,** and accepted. The old check counted time with faults as calm. The new one dates the calm from the end of the attempt that outlasted them, and not from their own end. The limit on progress is the same. |
+| Advice to wait for a drive whose bad sectors were just cured (`c1312ca24`) | Slightly **weaker,** and accepted. It excuses only advice to leave the data alone that names the very drive. But it has no limit of time, and any read error in that drive's life will do. |
+| `blank_drives_found_a_cluster…`, read again | **Weaker,** as above, and its mark is put in by hand. Two stories now show it with real managers' files. |
+| `over_tcp_no_second_client…`, read again | As strict for plain TCP, and it had left TLS untested. The story `second-client-after-reloads` now tries that, but is not in the suite. |
+| Three rounds for `vhost-drops-its-pin`, and then one that proves its state | Each is stricter than the one before. The three rounds still caught the bug by luck. |
+| A surplus copy may stay for a bad sector | Weaker only where it was wrong, and stricter afterwards. The block is matched by its volume and offset, and not its layer, and `status` need not name that drive. |
+| `originals_that_return_one_at_a_time…` waits for the first to stop the groups | As strict. The other order has only a manager's test. With real processes, two copies were killed together or 0.3 s apart, and all three originals stood aside, in 2 runs of 2. |
+| The large map's set-up repeats its attachments for 180 s | **Weaker** in that step, which had 15 s, and changed after a failure. Accepted: the checks after the cut are the same. |
+| A flush storm begins from empty queues | The same limits and checks. The first cut no longer meets other requests that were left over. |
+| The model of moves has the product's rule for deletes | As strict, by its tests. One mistake is replaced, two now break other properties, and there is one more search. |
+| The script of the trash's wait went with its bug | Only the unit tests of `purge_wait` remain for it. |
+| The stories `every-operation` and `revocation-in-the-dark` | Only their set-up changed, since [neither could pass](independent-check.md#the-runs). That reader changed them, so nobody else has read this. |

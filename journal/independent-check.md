@@ -747,3 +747,67 @@ The quick pool's commits, from one run of `pools-apart` at 500 a second. The mac
 - No move met a full pool, an accepted loss or a real QEMU. No reload had enough volumes to spread its openings.
 - A folder's guard goes by the path as it is spelt, so a link or `..` leads beneath a bare mount point. By reading, so does a namesake's backup that lies there.
 - `volume create` in a tier without drives waits 15 s, and then says that it may have acted. `--hypervisor` takes a mistyped name without a word.
+
+## Release 4: reloads, scrubs, marks and a real guest
+
+A separate model run, which wrote none of the product, checked against [the list](../docs/promises.md) and the changelog's release 4. It had five cores of a machine with a load of 40 to 1,400.
+**No run lost a saved write, read stale or torn data, got a false success or had a process panic.**
+
+### Twelve new stories
+
+| What had not been tried from outside | Stories | On release 3 |
+|---|---|---|
+| Reloads keep deep and trickling connections (U5) | `reloads-keep-connections`, `reloads-keep-a-plain-tcp-connection` | The first fails, in 24 reloads of 24 |
+| Faults during a reload, a disk that is taken in one, and a second client with TLS (G11, O1, O5) | `faults-amid-reloads`, `taken-in-a-reload`, `second-client-after-reloads` | Not run |
+| What a scrub proves (D4) | `scrub-repairs-all`, `scrub-fails-for-a-snapshot` | Not run |
+| A stale manager beside drives that have gone back (B1, D2) | `stale-manager-and-old-drives` | Fails, with older data |
+| Blank drives and an empty etcd (C4) | `blank-drives-and-an-empty-etcd`, `blank-drives-and-one-managers-files` | The first fails: a second cluster begins |
+| A backup to a bare mount point (K1) | `backups-to-a-bare-mount-point` | Fails: backups that succeeded are not on the disk |
+| A Linux guest migrates with three vhost-user disks, while a gateway is killed or reloaded (O4, G12) | `linux-migrates-with-three-disks` | **Passes,** so it is no evidence for release 4's fixes |
+
+The last story's first version could not have failed. Debian's kernel clears each new page, which marks it as changed whatever the gateway logs. We saw that only because a control, with both gateways dead,
+gave no stale page. With `init_on_alloc=0` the control had stale data from all three disks. The story of the mount point also passed on release 3, until it put one volume's backup beneath it.
+
+### The runs
+
+| Commit | What was run | Runs | Failed |
+|---|---|--:|--:|
+| `dea9ca6bf` | The old stories, seed 71001, until the next build was ready | 227 | 2 |
+| `dea9ca6bf` | The new ones as they were written. Also reloads and changes of members amid moves, and faults in an overload, all with shadows. | 21 | 4 |
+| `f7b00a3e7` | All that the first pass had not reached or had failed, the limps and the overloads, and some more, seed 72001 | 69 | 3 |
+| `f7b00a3e7` | `two-releases`, from release 3's real build | 1 | 0 |
+| `384817030`, the release's product | The stories that the last fixes bear on, the shortest and a few long ones, seed 73001 | 96 | 4 |
+| `384817030` | Those four again, on a quieter machine | 4 | 0 |
+| `384817030` | Sparse volumes of up to 3,000 GiB against a model of their blocks, amid growth, clones, flattenings, moves, merges and cuts: 9,408 maps, and 180 backups and exports | 6 | 2 |
+
+| Failure | Whose fault | What happened |
+|---|---|---|
+| `reloads-keep-a-plain-tcp-connection`, on `f7b00a3e7` | The system's | [A reload closed a connection that had overlapping writes](bugs/reload-closes-a-connection-with-overlapping-writes.md). It is fixed. Earlier seeds had drawn a slow client, which seldom has any. |
+| The same, as it was written | The documents' | After a reload, a TCP client's goodbye does not free its volume. That is by design, and as in release 3, but the manual said otherwise. |
+| `two-servers-die`, `two-racks-with-a-manager` | The machine's | Both ran out of time in the same minutes, at a load of over 1,000. etcd's heartbeats were up to 16 s late. Both passed on the next build. |
+| `keepers`, `keys-amid-faults`, `full-drives`, `survivor-lost`, on `384817030` | Ours and the machine's | We ran 16 stories at once at low priority, and the host took 56% of the cores' time. All four ran out of time while guests were still being answered, after up to 41 s. Nine others were stopped unjudged. |
+| `every-operation` | The check's | It had no name for a pool, so it had tried nothing since the API gained them. Mended, it got 3,832 refusals and nothing else. |
+| `revocation-in-the-dark` | The check's | Its TCP client asked for a volume that had a local guest, which is rightly refused. It now has a volume of its own. |
+| Three runs of the Linux story, and two of the sparse volumes | The check's | Mistakes in setting the scene, and in asking a snapshot about bytes beyond its size. |
+
+### A failure in an overload of the drives
+
+`faults-on-busy-drives` kept every promise, but missed the budget for a stall by far. This is one run on `dea9ca6bf`, with shadows, 300 requests a second for each drive, and a load of 40 to 170.
+
+| Fault | A guest's longest wait, s |
+|---|--:|
+| None, before and after the others | 0.5 and 3.1 |
+| A killed or a reloaded gateway | 1.6 and 1.8 |
+| A cut of one server, or of all | 3.8 and 4.6 |
+| A hung drive, or a killed server | 7.0 and 7.9 |
+| A frozen server | 12.9 |
+
+In the last, the groups proposed to go on without that server within 0.1 s of each other. Four of them then dropped their witness as late after 1 to 4 s, named another, and dropped that too. Those drives were only busy. We did not try a remedy, or a quiet machine.
+
+### What this does not show
+
+- **Every story passed on one of these three commits, but only 96 of the 265 ran on the last.** No stories were played at random.
+- No story makes copies differ, so that part of D4 is unchecked. No blank drives started while the only manager that had marks was off.
+- `roles` also expects refusals over TCP for a volume that has a local guest. By reading, that step would pass whatever the credentials allowed. The cluster tests in `security/nbd.rs` cover it.
+- The story of the sparse volumes came too late for the release, and is not in this folder's check.
+- No real drive lost power, and the kernel's NBD client took no part.

@@ -37,6 +37,7 @@ import refusal_stories  # noqa: F401
 import reload_stories  # noqa: F401
 import scrub_stories  # noqa: F401
 import space_stories  # noqa: F401
+import sparse_stories  # noqa: F401
 import stories  # noqa: F401
 import tail_stories  # noqa: F401
 import trust_stories  # noqa: F401

@@ -48,11 +48,11 @@ class Connection:
         assert magic == 0x67446698, "not an NBD reply"
         return handle, error, b"" if error else self._take(read_lengths.get(handle, 0))
 
-    def extents(self, start, end):
+    def extents(self, start, end, step=1 << 30):
         """Returns (offset, length, flags) for all of this range, or None if the server answers with an error."""
         found = []
         while start < end:
-            self.send(0, "status", start, min(end - start, 1 << 30))
+            self.send(0, "status", start, min(end - start, step))
             is_last = False
             while not is_last:
                 magic, flags, kind, _, length = struct.unpack(">IHHQI", self._take(20))
